@@ -1,42 +1,36 @@
 //! The daemon: transport, drivers and the local API.
 //!
-//! [`setup`] prepares a [`DataDirectory`] and [`run_daemon`] runs the node in it. Inside the daemon, [`control`] drives
+//! [`setup`] prepares a [`DataDirectory`] and [`run_daemon`] runs the node in it. Inside the daemon, [`replica`] drives
 //! the log and durability, [`transfer`] moves file content, both share one [`transport`], and [`api`] exposes them.
 
 mod accept_retry;
+pub mod admission;
 pub mod api;
 pub mod audit;
 pub mod automation;
 mod blocking;
+pub mod catalog;
 pub mod config;
-mod contacts;
 pub mod control;
+pub mod copies;
 mod daemon;
-mod damaged_records;
 mod data_directory;
 pub mod error;
 pub mod file_events;
-mod guest;
-mod identity;
-mod idle_sleep;
+pub mod fleet;
 pub mod jobs;
-mod json_record;
 mod local_path;
-mod machine;
 mod name_pattern;
-mod network_settings;
-mod piece_stream;
 mod quantity;
-mod record;
-mod recovery;
-mod rescue;
+pub mod removal;
+pub mod replica;
+pub mod retention;
+mod rpc;
 pub mod setup;
-mod store_volume;
+pub mod sharing;
 pub mod text;
-mod token_marker;
 pub mod transfer;
 pub mod transport;
-mod volume;
 mod wall_clock;
 
 pub use daemon::run_daemon;

@@ -12,7 +12,7 @@ use anyhow::Result;
 use reelswarm_crypto::{DeviceId, Digest, FileKey, ShareKind, ShareNumber, SigningKey};
 use reelswarm_log::{FileDescription, FileRef, Holding, Holdings, Log, Manifest, Payload, Wraps, sign_entry};
 use reelswarm_node::DataDirectory;
-use reelswarm_node::control::load_device;
+use reelswarm_node::replica::load_device;
 use reelswarm_node::transport::{LinkEvent, PeerDirectory, PeerLocation, RateLimits, Transport};
 use reelswarm_proto::replica::ControlMessage;
 use reelswarm_proto::sync::{PushedEntry, SyncMessage};

@@ -8,8 +8,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Services;
 use super::messages::Seconds;
-use crate::control::{FileLookup, FileVersions, Freshness};
+use crate::catalog::{FileLookup, FileVersions};
 use crate::error::{ErrorKind, NodeError};
+use crate::replica::Freshness;
 
 /// The time limit of one request, across all of its steps.
 #[derive(Clone, Copy)]

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 
 use super::messages::FilePage;
 use super::routes::EncodeReply;
-use crate::control::FileSelection;
+use crate::catalog::FileSelection;
 
 /// About 90 kB of JSON.
 const FILES_PER_CHUNK: usize = 256;
@@ -45,7 +45,7 @@ mod tests {
     use reelswarm_crypto::FileId;
 
     use super::*;
-    use crate::control::FileSummary;
+    use crate::catalog::FileSummary;
 
     #[test]
     fn chunks_equal_the_json_of_the_page() {

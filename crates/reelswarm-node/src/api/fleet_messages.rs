@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::messages::Check;
-use crate::control::RecoverableFile;
-use crate::control::fleet::FleetStatus;
+use crate::fleet::FleetStatus;
+use crate::retention::RecoverableFile;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -7,16 +7,17 @@ use std::time::Duration;
 pub use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
 
+use crate::admission::{Invitee, UnusedInvitation};
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
-use crate::control::fleet::NamedDevice;
-use crate::control::{
-    EffectSummary, FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare, UnusedInvitation, VersionSummary,
-};
+use crate::catalog::{FileSummary, MemberSummary, SeederSummary, VersionSummary};
 use crate::error::NodeError;
+use crate::fleet::NamedDevice;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
 use crate::name_pattern::NamePattern;
+use crate::removal::EffectSummary;
+use crate::sharing::UnsavedShare;
 use crate::text::split_tags;
 pub use crate::transfer::{Phase, RelayStatus, TransferProgress};
 

@@ -16,9 +16,9 @@ use super::Services;
 use super::handlers::queries::get_status;
 use super::messages::GetStatus;
 use super::tcp_server::serve_router;
-use crate::control::NodeState;
 use crate::error::NodeError;
 use crate::jobs::JobState;
+use crate::replica::NodeState;
 use crate::transfer::Phase;
 
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(5);

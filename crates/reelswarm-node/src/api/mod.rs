@@ -15,6 +15,7 @@ mod playback;
 mod routes;
 mod search;
 mod socket;
+mod status;
 mod tcp_server;
 mod ticket;
 mod version;
@@ -27,14 +28,16 @@ use tokio::sync::watch;
 
 pub use self::client::Client;
 pub use self::routes::ApiRequest;
+pub use self::status::NodeStatus;
 pub use self::ticket::PublicationTicket;
 use crate::automation::Automation;
 use crate::config::Config;
-use crate::control::fleet::Fleet;
-use crate::control::{Control, EffectReview};
+use crate::control::Control;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
+use crate::fleet::Fleet;
 use crate::jobs::{JobQueue, SwarmFetcher};
+use crate::removal::EffectReview;
 use crate::transfer::Transfers;
 use crate::transport::Transport;
 

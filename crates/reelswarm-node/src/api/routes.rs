@@ -19,16 +19,19 @@ use super::handlers::{
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
+use super::status::NodeStatus;
 use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
-use crate::automation::{RuleStatus, Subscription, Watch};
-use crate::config::PendingChanges;
-use crate::control::{
-    AtRiskFile, DecisionOutcome, DrainStatus, FileSummary, Freshness, Invitation, NodeStatus, RemovalPlan, ScrubReport,
-    ShareStatus, UnusedInvitation, explain_error,
-};
+use crate::admission::{Invitation, UnusedInvitation};
+use crate::automation::RuleStatus;
+use crate::catalog::{FileSummary, explain_error};
+use crate::config::{PendingChanges, Subscription, Watch};
+use crate::copies::{DrainStatus, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::EventPage;
 use crate::jobs::Job;
+use crate::removal::{DecisionOutcome, RemovalPlan};
+use crate::replica::Freshness;
+use crate::sharing::{AtRiskFile, ShareStatus};
 
 /// Present on a reply that was computed while too few devices answered. It is not part of the body, so that equal
 /// indexes give byte-identical bodies.

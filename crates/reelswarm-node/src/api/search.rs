@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use reelswarm_crypto::DeviceId;
 
 use super::messages::ListFiles;
-use crate::control::FileAttributes;
+use crate::catalog::FileAttributes;
 use crate::text::{TagFilter, fold_text, split_tags};
 
 /// All text is stored folded.

@@ -5,6 +5,7 @@
 mod entries;
 mod repeats;
 mod segments;
+mod writer;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
@@ -16,6 +17,7 @@ use tokio::sync::Notify;
 use self::entries::{build_record, describe_change};
 use self::repeats::RepeatFilter;
 use self::segments::Segments;
+pub(crate) use self::writer::run_audit_writer;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::wall_clock::get_unix_seconds;

@@ -7,9 +7,8 @@ use std::path::PathBuf;
 use reelswarm_store::{read_volume_size, sync_parent_directory};
 
 use super::AuditRecord;
-use crate::data_directory::{create_private_directory, describe_io_error};
+use crate::data_directory::{create_private_directory, decode_json_records, describe_io_error, encode_json_record};
 use crate::error::NodeError;
-use crate::json_record::{decode_json_records, encode_json_record};
 
 /// A segment of this size gets no further records. One segment is one page of the export.
 const SEGMENT_BYTES: u64 = 4 << 20;

@@ -2,8 +2,6 @@
 //!
 //! Each rule is one task with one state file. A device without rules runs nothing here.
 
-mod output_name;
-mod rules;
 mod subscription;
 mod table;
 mod version_stacks;
@@ -21,10 +19,9 @@ use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-pub(crate) use self::output_name::{derive_next_name, derive_output_name};
-pub use self::rules::{Label, Subscription, Watch};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::blocking::run_blocking;
+use crate::config::{Subscription, Watch};
 use crate::control::Control;
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};

@@ -15,16 +15,18 @@ use reelswarm_log::{File, FileState, MemberId, ShareRange, ShareRanges};
 use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
-use super::output_name::NameAllocator;
 use super::table::{Rule, RuleContext};
-use super::{MissingKeys, RuleDetails, Subscription};
+use super::{MissingKeys, RuleDetails};
 use crate::blocking::run_blocking;
-use crate::control::{Control, Freshness, IndexEvent};
-use crate::data_directory::describe_io_error;
+use crate::config::Subscription;
+use crate::control::Control;
+use crate::data_directory::{describe_io_error, encode_json_record};
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{Job, JobAction, JobId, JobQueue, JobRequest, JobState, decode_output_time, has_output_time};
-use crate::json_record::encode_json_record;
+use crate::jobs::{
+    Job, JobAction, JobId, JobQueue, JobRequest, JobState, NameAllocator, decode_output_time, has_output_time,
+};
 use crate::local_path::LocalPath;
+use crate::replica::{Freshness, IndexEvent};
 use crate::text::TagFilter;
 
 /// A scan decodes this many files per acquisition of the replica lock, so that it does not delay gossip or transfers.

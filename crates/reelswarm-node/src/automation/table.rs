@@ -23,11 +23,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Environment, RuleDetails, RuleStatus};
 use crate::blocking::run_blocking;
-use crate::data_directory::{create_private_directory, describe_io_error, replace_private_file};
+use crate::data_directory::{
+    VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume, create_private_directory, decode_json_records,
+    decode_line, describe_io_error, encode_json_record, is_data_volume, list_record_paths, load_json_record,
+    replace_private_file,
+};
 use crate::error::{ErrorKind, NodeError};
-use crate::json_record::{decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record};
 use crate::local_path::LocalPath;
-use crate::volume::{VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume, is_data_volume};
 
 /// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
 const MAX_RULE_COUNT: usize = 64;

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::table::REMOVED_EXTENSION;
 use crate::blocking::run_blocking;
+use crate::data_directory::{decode_line, list_record_paths};
 use crate::error::NodeError;
-use crate::json_record::{decode_line, list_record_paths};
 use crate::local_path::LocalPath;
 
 /// The first version of each item. Unlike a later one, it identifies the stack after its retraction too.

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::version_stacks::build_key;
 use crate::blocking::run_blocking;
-use crate::control::{Control, FileLookup, ShareState};
+use crate::catalog::FileLookup;
+use crate::control::Control;
 use crate::error::NodeError;
+use crate::sharing::ShareState;
 
 /// For each name, the shares that have not been compared with their successors, oldest first.
 #[derive(Default, Serialize, Deserialize)]

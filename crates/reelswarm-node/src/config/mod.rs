@@ -2,6 +2,7 @@
 
 mod address;
 mod changes;
+mod rules;
 mod scrub_rate;
 
 #[cfg(test)]
@@ -19,13 +20,13 @@ use serde::{Deserialize, Deserializer};
 
 pub use self::address::AdvertisedAddress;
 pub use self::changes::PendingChanges;
+pub use self::rules::{Label, Subscription, Watch};
 pub use self::scrub_rate::ScrubRate;
-use crate::automation::{Subscription, Watch, check_directories, check_distinct_rules};
-use crate::data_directory::{DataDirectory, describe_io_error};
+use crate::automation::{check_directories, check_distinct_rules};
+use crate::data_directory::{DataDirectory, check_store_volume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::quantity::{self, deserialize_text};
 pub use crate::quantity::{check_decimal_point, parse_duration, parse_rate, parse_size};
-use crate::store_volume::check_store_volume;
 use crate::transport::RateLimits;
 
 const FORMAT_VERSION: i64 = 1;

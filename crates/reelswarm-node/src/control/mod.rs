@@ -3,54 +3,8 @@
 //! The replica sits behind one mutex, which is never held across I/O, a signature batch or an await point. Any task may
 //! query it or hand it an input. Only the driver executes the resulting actions, so they take effect in order.
 
-mod admission;
-mod audit_writer;
-mod change_times;
-mod clock;
-mod commit_counter;
-mod copies;
-mod copy_survey;
-mod driver;
-mod error_text;
-mod events;
-mod file_versions;
-mod files;
-pub mod fleet;
-mod group_view;
-mod integrity;
-mod inventory;
-mod invitations;
-mod kept_changes;
-mod key_holders;
-mod key_survey;
-mod listing;
-mod maintenance;
-mod member_names;
-mod membership;
-mod outputs;
-mod path_probe;
-mod pending_removals;
-mod pinned_files;
-mod readiness;
-mod receipts;
-mod recent_retractions;
-mod reinstatement;
-mod removal;
-mod removal_check;
-mod removal_losses;
-mod root_key;
-mod selector;
-mod startup;
-mod storage;
-mod storage_role;
-mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
-mod unconfirmed;
-mod unconfirmed_cache;
-mod unsaved_shares;
-mod views;
-mod witnesses;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -65,46 +19,15 @@ use reelswarm_proto::sync::Presence;
 use reelswarm_store::{DatabaseBatch, EntryDatabase, PieceStore};
 use tokio::sync::{Notify, broadcast, oneshot, watch};
 
-pub(crate) use self::audit_writer::run_audit_writer;
-use self::clock::ReplicaClock;
-pub(crate) use self::copies::CopyFetcher;
-pub(crate) use self::driver::run_driver;
-pub(crate) use self::error_text::explain_error;
-pub(crate) use self::events::IndexEvent;
-pub use self::file_versions::FileVersions;
-pub use self::files::{FileInfo, FileLookup, ShareDescription};
-pub use self::group_view::{FileAvailability, GroupView};
-pub(crate) use self::inventory::InventoryPage;
-use self::invitations::InvitationTable;
-pub(crate) use self::invitations::compute_token_id;
-pub use self::invitations::{DEFAULT_INVITATION_LIFETIME, UnusedInvitation, list_invitations, revoke_invitation};
-pub use self::kept_changes::{ChangeSelector, restore_file};
-pub use self::listing::{FileAttributes, FileSelection};
-pub(crate) use self::maintenance::{start_maintenance, update_contacts};
-pub(crate) use self::path_probe::{PathFault, diagnose_path};
-pub use self::readiness::Freshness;
-use self::readiness::get_node_state;
-pub(crate) use self::reinstatement::run_reinstatement_polls;
-pub use self::removal::{KeptDevices, RemovalPlan, TargetSelector, execute_removal, plan_removal};
-pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
-pub use self::startup::load_device;
-pub use self::storage::CopyLease;
-pub(crate) use self::storage_role::publish_storage_role;
-pub(crate) use self::survey::{Survey, run_survey};
-pub use self::unconfirmed::{
-    DecisionOutcome, DecisionRequest, EffectKind, EffectReview, EffectSummary, list_unconfirmed_effects, review_effects,
-};
-pub(crate) use self::unconfirmed_cache::run_cache_reviews;
-use self::unsaved_shares::FailedShareTable;
-pub use self::unsaved_shares::UnsavedShare;
-pub use self::views::*;
-pub(crate) use self::witnesses::WitnessQuery;
+use crate::admission::InvitationTable;
+use crate::api::NodeStatus;
 use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::file_events::{EventLog, ShareMonitor};
-use crate::machine::MachineIdentity;
+use crate::replica::{GroupView, IndexEvent, MachineIdentity, ReplicaClock, get_node_state};
+use crate::sharing::FailedShareTable;
 use crate::transport::{PeerDirectory, PeerLocation, WeakTransport};
 use crate::wall_clock::get_unix_time;
 
@@ -113,55 +36,55 @@ type CommandReply = oneshot::Sender<Result<CommandOutput, ReplicaError>>;
 /// A handle on the control plane. Queries answer from the local index at once; [`Freshness`] says when it is
 /// recent enough. Commands return once their effect is on disk.
 #[derive(Clone)]
-pub struct Control(Arc<Shared>);
+pub struct Control(pub(crate) Arc<Shared>);
 
-struct Shared {
-    directory: DataDirectory,
-    group_id: GroupId,
-    device_id: DeviceId,
+pub(crate) struct Shared {
+    pub(crate) directory: DataDirectory,
+    pub(crate) group_id: GroupId,
+    pub(crate) device_id: DeviceId,
     /// From the configuration. The log lags behind it until the first reconciliation.
-    device_info: Mutex<DeviceInfo>,
-    site: String,
-    signing_key: Arc<SigningKey>,
-    database: EntryDatabase,
+    pub(crate) device_info: Mutex<DeviceInfo>,
+    pub(crate) site: String,
+    pub(crate) signing_key: Arc<SigningKey>,
+    pub(crate) database: EntryDatabase,
     /// Held across each commit, so that the counts are stored in ascending order.
-    commit_counter: Mutex<commit_counter::CommitCounter>,
-    store: Arc<PieceStore>,
-    outputs: outputs::PublishedOutputs,
-    clock: Mutex<ReplicaClock>,
-    replica: Mutex<Replica>,
+    pub(crate) commit_counter: Mutex<crate::data_directory::CommitCounter>,
+    pub(crate) store: Arc<PieceStore>,
+    pub(crate) outputs: crate::copies::PublishedOutputs,
+    pub(crate) clock: Mutex<ReplicaClock>,
+    pub(crate) replica: Mutex<Replica>,
     /// The driver replaces it before it executes the actions of a change. The lock is held only to copy the pointer.
-    group_view: Mutex<Arc<GroupView>>,
+    pub(crate) group_view: Mutex<Arc<GroupView>>,
     /// A copy of the synchronizer's flag, which transfers read without the lock of `replica`.
-    has_log_backlog: AtomicBool,
+    pub(crate) has_log_backlog: AtomicBool,
     /// Wakes the driver after an input from another task.
-    has_actions: Notify,
+    pub(crate) has_actions: Notify,
     /// Counts the changes that may affect a query.
-    changes: watch::Sender<u64>,
-    index_events: broadcast::Sender<IndexEvent>,
-    audit_log: AuditLog,
-    file_events: EventLog,
-    share_monitor: ShareMonitor,
-    next_command_id: AtomicU64,
-    pending_commands: Mutex<HashMap<CommandId, CommandReply>>,
+    pub(crate) changes: watch::Sender<u64>,
+    pub(crate) index_events: broadcast::Sender<IndexEvent>,
+    pub(crate) audit_log: AuditLog,
+    pub(crate) file_events: EventLog,
+    pub(crate) share_monitor: ShareMonitor,
+    pub(crate) next_command_id: AtomicU64,
+    pub(crate) pending_commands: Mutex<HashMap<CommandId, CommandReply>>,
     /// Copies that the replica has dropped and the store still has. The number of copies bounds it.
-    pending_deletions: watch::Sender<VecDeque<copies::Deletion>>,
+    pub(crate) pending_deletions: watch::Sender<VecDeque<crate::copies::Deletion>>,
     /// The ctime of each copy when this process last hashed all of its pieces.
-    verified_change_times: Mutex<change_times::ChangeTimes>,
-    machine: Mutex<MachineIdentity>,
-    invitations: Mutex<InvitationTable>,
+    pub(crate) verified_change_times: Mutex<crate::copies::ChangeTimes>,
+    pub(crate) machine: Mutex<MachineIdentity>,
+    pub(crate) invitations: Mutex<InvitationTable>,
     /// Held from the last check of a token until its admission is in the log.
-    admission_lock: tokio::sync::Mutex<()>,
-    removals: pending_removals::RemovalState,
-    transport: OnceLock<WeakTransport>,
+    pub(crate) admission_lock: tokio::sync::Mutex<()>,
+    pub(crate) removals: crate::removal::RemovalState,
+    pub(crate) transport: OnceLock<WeakTransport>,
     /// Locked after `replica`.
-    failed_shares: Mutex<FailedShareTable>,
+    pub(crate) failed_shares: Mutex<FailedShareTable>,
     /// Why the piece store was unusable at its last check.
-    store_error: Mutex<Option<String>>,
+    pub(crate) store_error: Mutex<Option<String>>,
     /// A read of the store's volume has timed out and has not returned yet. Each further call would block a thread.
-    is_store_hung: watch::Sender<bool>,
-    restoration: Option<maintenance::Restoration>,
-    served_ids: Mutex<BTreeSet<FileId>>,
+    pub(crate) is_store_hung: watch::Sender<bool>,
+    pub(crate) restoration: Option<crate::copies::Restoration>,
+    pub(crate) served_ids: Mutex<BTreeSet<FileId>>,
 }
 
 impl Control {
@@ -278,7 +201,7 @@ impl Control {
         self.0.replica.lock()
     }
 
-    fn update_replica<T>(&self, update: impl FnOnce(&mut Replica, Duration) -> T) -> T {
+    pub(crate) fn update_replica<T>(&self, update: impl FnOnce(&mut Replica, Duration) -> T) -> T {
         // The clock is read under the lock, so that the replica never sees it go back.
         let mut replica = self.lock_replica();
         let now = self.0.clock.lock().read_time();
@@ -292,7 +215,7 @@ impl Control {
         result
     }
 
-    fn report_event(&self, event: Event) {
+    pub(crate) fn report_event(&self, event: Event) {
         self.update_replica(|replica, now| replica.handle_event(event, now));
     }
 
@@ -305,7 +228,7 @@ impl Control {
         async { Ok(result.await.map_err(NodeError::other)??) }
     }
 
-    fn submit_command(&self, command: Command) -> oneshot::Receiver<Result<CommandOutput, ReplicaError>> {
+    pub(crate) fn submit_command(&self, command: Command) -> oneshot::Receiver<Result<CommandOutput, ReplicaError>> {
         let command_id = CommandId(self.0.next_command_id.fetch_add(1, Ordering::Relaxed));
         let (reply, result) = oneshot::channel();
         self.0.pending_commands.lock().insert(command_id, reply);

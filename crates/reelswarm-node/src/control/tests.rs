@@ -16,10 +16,12 @@ use reelswarm_proto::transfer::TransferKind;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
-use super::admission::MAX_PRESENTED_ENTRY_COUNT;
 use super::*;
+use crate::admission::MAX_PRESENTED_ENTRY_COUNT;
+use crate::catalog::FileLookup;
 use crate::config::Config;
-use crate::identity::DeviceIdentity;
+use crate::data_directory::DeviceIdentity;
+use crate::replica::run_driver;
 use crate::setup::{NetworkOptions, import_device};
 use crate::transfer::{PreparedOutput, TransferContext, Transfers};
 use crate::transport::{RateLimits, Transport};
@@ -135,7 +137,7 @@ async fn fetch_from_an_offer_fails_if_the_share_has_another_size_or_kind() {
         let copy = control.store().create_copy(file_id, layout).unwrap();
         copy.write_piece(0, &piece, signed_hash).unwrap();
         let output_path = root.path().join("output");
-        let volume = crate::volume::ExpectedVolume::new(None, None);
+        let volume = crate::data_directory::ExpectedVolume::new(None, None);
         let mut fetch = pin!(transfers.prepare_output(file_id, output_path.clone(), volume));
         assert!(fetch.as_mut().now_or_never().is_none());
 

@@ -16,13 +16,14 @@ use tokio_util::sync::CancellationToken;
 use super::{Job, get_output_directory};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
-use crate::control::{Control, FileAvailability, FileLookup, Freshness, explain_error};
-use crate::data_directory::describe_io_error;
+use crate::catalog::{FileLookup, explain_error};
+use crate::control::Control;
+use crate::data_directory::{ExpectedVolume, VOLUME_POLL_INTERVAL, check_same_volume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::record_fetch;
 use crate::local_path::LocalPath;
+use crate::replica::{FileAvailability, Freshness};
 use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
-use crate::volume::{ExpectedVolume, VOLUME_POLL_INTERVAL, check_same_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
 const VOLUME_PROBE_TIMEOUT: Duration = Duration::from_secs(2);

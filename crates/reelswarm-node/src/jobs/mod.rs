@@ -4,6 +4,7 @@
 //! piece store keeps the verified pieces, so the next attempt downloads only the rest.
 
 mod fetcher;
+mod output_name;
 mod scheduler;
 mod selection;
 mod storage;
@@ -20,13 +21,13 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use self::fetcher::{
     Fetcher, SwarmFetcher, decode_output_time, get_expected_content, has_output_time, write_manifest,
 };
+pub(crate) use self::output_name::{NameAllocator, derive_output_name, has_share_timestamp, is_output_time};
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
-use crate::data_directory::DataDirectory;
+use crate::data_directory::{DataDirectory, VolumeIdentity, check_same_volume, is_data_volume};
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::{LocalPath, check_output_path};
 use crate::name_pattern::NamePattern;
-use crate::volume::{VolumeIdentity, check_same_volume, is_data_volume};
 
 /// Callers wait while this many commands are outstanding.
 const COMMAND_QUEUE_CAPACITY: usize = 64;

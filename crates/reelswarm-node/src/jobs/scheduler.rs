@@ -15,14 +15,14 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::fetcher::{AttemptFailure, AttemptResult, CompletedStep, Fetcher, monitor_volume, run_attempt};
+use super::output_name::derive_next_name;
 use super::selection::{Activity, Candidate, JobSelector, MAX_ACTIVE_JOBS};
 use super::storage::JobStorage;
 use super::{Job, JobAction, JobId, JobRequest, JobState};
-use crate::automation::derive_next_name;
+use crate::data_directory::VolumeIdentity;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
 use crate::transfer::JobClasses;
-use crate::volume::VolumeIdentity;
 
 /// Creating a job beyond this count is an error. Those that can be pruned do not count.
 pub(super) const MAX_JOBS: usize = 10_000;

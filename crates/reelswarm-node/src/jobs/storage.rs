@@ -4,9 +4,11 @@ use std::path::PathBuf;
 
 use super::{Job, JobId};
 use crate::blocking::run_blocking;
-use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
+use crate::data_directory::{
+    DataDirectory, create_private_directory, describe_io_error, encode_json_record, list_record_paths,
+    load_json_record, replace_private_file,
+};
 use crate::error::NodeError;
-use crate::json_record::{encode_json_record, list_record_paths, load_json_record};
 
 pub(super) struct JobStorage {
     data_directory: DataDirectory,

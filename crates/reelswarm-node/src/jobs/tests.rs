@@ -12,7 +12,7 @@ use super::fetcher::FetchResult;
 use super::scheduler::{MAX_FINISHED_JOBS, MAX_JOBS};
 use super::selection::MAX_ACTIVE_JOBS;
 use super::*;
-use crate::json_record::encode_json_record;
+use crate::data_directory::encode_json_record;
 use crate::transfer::FetchOutcome;
 
 const CONTENT: &[u8] = b"final cut";

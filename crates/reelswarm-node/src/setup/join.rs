@@ -4,13 +4,10 @@ use reelswarm_log::{Author, JoinRequest, Keyring, Log};
 
 use super::pending::PendingSetup;
 use super::{Enrollment, NetworkOptions};
-use crate::contacts::save_contacts;
-use crate::control::compute_token_id;
-use crate::data_directory::DataDirectory;
+use crate::admission::compute_token_id;
+use crate::data_directory::{DataDirectory, DeviceIdentity, Record, save_contacts};
 use crate::error::{ErrorKind, NodeError};
-use crate::guest::{GuestMessage, Token};
-use crate::identity::DeviceIdentity;
-use crate::record::Record;
+use crate::rpc::{GuestMessage, Token};
 
 /// A joiner that learns of at most this many devices gives its address to the inviter at once. Otherwise the first few
 /// members could not find each other if the inviter stopped before their daemons started.

@@ -3,7 +3,6 @@
 //! Invariant: the identity file is written last. A directory without it can be set up again after any crash.
 
 mod join;
-mod origin;
 mod pending;
 mod root_key;
 #[cfg(test)]
@@ -18,7 +17,6 @@ use reelswarm_store::{DatabaseBatch, EntryDatabase};
 use serde::{Deserialize, Serialize};
 
 pub use self::join::{find_enrollment, join_group};
-pub(crate) use self::origin::detect_restore;
 use self::pending::PendingSetup;
 pub(crate) use self::pending::delete_setup_seed;
 pub use self::root_key::{back_up_root_key, restore_root_key};

@@ -7,13 +7,13 @@ use reelswarm_log::{DeviceInfo, Log};
 use zeroize::Zeroizing;
 
 use super::root_key::get_pending_export_path;
-use super::{Enrollment, NetworkOptions, detect_restore};
+use super::{Enrollment, NetworkOptions};
 use crate::config::Config;
 use crate::data_directory::{
-    DataDirectory, DirectoryLock, describe_io_error, read_optional_file, replace_private_file,
+    DataDirectory, DeviceIdentity, DirectoryLock, describe_io_error, detect_restore, read_optional_file,
+    replace_private_file,
 };
 use crate::error::NodeError;
-use crate::identity::DeviceIdentity;
 
 const SEED_BYTES: usize = 32;
 

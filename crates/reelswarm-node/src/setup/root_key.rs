@@ -11,10 +11,11 @@ use reelswarm_store::{allow_missing, delete_file, sync_parent_directory};
 use reelswarm_sys::sync_file;
 use serde::{Deserialize, Serialize};
 
-use crate::data_directory::{DataDirectory, FILE_MODE, describe_io_error, read_optional_file, replace_private_file};
+use crate::data_directory::{
+    DataDirectory, DeviceIdentity, FILE_MODE, Record, describe_io_error, encode_root_key, read_group_root_key,
+    read_optional_file, read_root_key, replace_private_file,
+};
 use crate::error::{ErrorKind, NodeError};
-use crate::identity::{DeviceIdentity, encode_root_key, read_group_root_key, read_root_key};
-use crate::record::Record;
 
 /// The export that an unfinished `init` has begun. It has only the public half of the root key.
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::swarm::SwarmDirectory;
 
-use crate::control::{Control, FileAvailability};
+use crate::control::Control;
+use crate::replica::FileAvailability;
 
 #[derive(Clone)]
 pub struct LogDirectory {

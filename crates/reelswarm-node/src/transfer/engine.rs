@@ -29,8 +29,8 @@ use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
 use super::stall_monitor::StallMonitor;
 use super::storage::Target;
 use super::{JobClasses, Phase, Transfers};
-use crate::control::FileAvailability;
 use crate::error::NodeError;
+use crate::replica::FileAvailability;
 use crate::transport::{SwarmEvent, TransportStatistics};
 
 /// Above this many events in a tick, which is about 2 Gbit/s, events are handled in batches with `BATCH_DELAY` between

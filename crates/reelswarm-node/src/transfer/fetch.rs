@@ -14,15 +14,17 @@ use reelswarm_proto::transfer::{FileUse, Step, StepFailure, Transfer, TransferKi
 use reelswarm_store::PieceCopy;
 use tokio::time::timeout;
 
+use super::Transfers;
 use super::error::{StepError, run_step};
 use super::fill::fill_pieces;
 use super::output::{LeasedOutput, PreparedOutput};
 use super::session::{SessionEvent, SessionGuard};
 use super::storage::Target;
-use super::{Transfers, run_blocking};
-use crate::control::{CopyFetcher, CopyLease, FileInfo, FileLookup};
+use crate::blocking::run_blocking;
+use crate::catalog::{FileInfo, FileLookup};
+use crate::copies::{CopyFetcher, CopyLease};
+use crate::data_directory::ExpectedVolume;
 use crate::error::NodeError;
-use crate::volume::ExpectedVolume;
 
 /// A rescue has stored every piece before its fetch. One that is lost since has no source until the uploader's next offer.
 const RESCUE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);

@@ -10,7 +10,7 @@ use super::piece_io::{ReceivedPiece, store_pieces};
 use super::session::{PieceVerdict, SessionEvent, SessionGuard};
 use super::storage::Target;
 use crate::blocking::run_blocking;
-use crate::control::CopyLease;
+use crate::copies::CopyLease;
 use crate::error::NodeError;
 
 /// Takes the pieces of one file in order. Dropping it keeps the verified pieces, as a cancelled fetch does.

@@ -11,10 +11,13 @@ use reelswarm_store::{FileMetadata, OutputAllocation, OutputRequest, PlaintextCo
 use super::error::{StepError, run_cancellable_step};
 use super::session::SessionGuard;
 use super::staging::StagingClaim;
-use super::{FetchOutcome, Transfers, run_blocking};
-use crate::control::{Control, CopyLease, FileInfo};
+use super::{FetchOutcome, Transfers};
+use crate::blocking::run_blocking;
+use crate::catalog::FileInfo;
+use crate::control::Control;
+use crate::copies::CopyLease;
+use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
-use crate::volume::ExpectedVolume;
 
 pub(super) struct LeasedOutput {
     pub copy: Arc<PlaintextCopy>,

@@ -7,10 +7,10 @@ use futures_util::FutureExt;
 use reelswarm_crypto::FileId;
 
 use super::{PreparedOutput, Transfers};
-use crate::control::Freshness;
+use crate::data_directory::ExpectedVolume;
 use crate::error::NodeError;
 use crate::name_pattern::NamePattern;
-use crate::volume::ExpectedVolume;
+use crate::replica::Freshness;
 
 impl Transfers {
     /// Prepares the output, and returns it once an index with `freshness` shows that the file is still available.

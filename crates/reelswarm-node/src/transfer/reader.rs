@@ -14,12 +14,14 @@ use reelswarm_proto::transfer::{FileUse, ReaderId, StepFailure};
 use reelswarm_store::PooledBuffer;
 use tokio::sync::oneshot;
 
+use super::Transfers;
 use super::engine::EngineEvent;
 use super::error::{StepError, run_step};
 use super::session::{Session, SessionEvent};
-use super::{Transfers, run_blocking};
-use crate::control::{FileAvailability, FileInfo, FileLookup};
+use crate::blocking::run_blocking;
+use crate::catalog::{FileInfo, FileLookup};
 use crate::error::NodeError;
+use crate::replica::FileAvailability;
 
 /// A piece that a local copy loses this many times in a row is on a failing disk.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;

@@ -8,13 +8,14 @@ use reelswarm_store::{PieceCopy, StoreError};
 
 use super::error::{StepError, run_step};
 use super::fill::copy_pieces;
-use super::{FetchOutcome, PreparedOutput, Transfers, run_blocking};
+use super::{FetchOutcome, PreparedOutput, Transfers};
 use crate::audit::AuditAction;
-use crate::control::FileInfo;
+use crate::blocking::run_blocking;
+use crate::catalog::FileInfo;
+use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
-use crate::piece_stream::receive_batch;
-use crate::recovery::{Recovery, request_pieces};
-use crate::volume::ExpectedVolume;
+use crate::retention::{Recovery, request_pieces};
+use crate::rpc::receive_batch;
 
 impl Transfers {
     /// Each holder continues where the previous one failed, until a pass over all of them adds no piece.

@@ -15,7 +15,7 @@ use super::engine::{EngineEvent, EngineSender};
 use super::piece_cache::VerifiedPiece;
 use super::piece_io::{ReceivedPiece, verify_pieces};
 use super::{TransferContext, Transfers};
-use crate::control::FileLookup;
+use crate::catalog::FileLookup;
 use crate::transport::{LoadedPiece, OutgoingPiece};
 
 /// A relay ends within this time of a retraction, or of a change to battery power.

@@ -15,8 +15,9 @@ use super::delta::RecipeWriter;
 use super::piece_cache::VerifiedPiece;
 use super::session::{Session, SessionEvent};
 use super::storage::Target;
-use super::{ShareOptions, Transfers, WORKER_COUNT, run_blocking};
-use crate::control::ShareDescription;
+use super::{ShareOptions, Transfers, WORKER_COUNT};
+use crate::blocking::run_blocking;
+use crate::catalog::ShareDescription;
 use crate::error::{ErrorKind, NodeError};
 
 impl Transfers {

@@ -16,12 +16,12 @@ use reelswarm_store::{
 
 use super::error::{StepError, run_cancellable_step};
 use super::selection_history::{list_partial_histories, verify_histories};
-use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers, run_blocking};
-use crate::control::{FileInfo, FileLookup};
-use crate::data_directory::describe_io_error;
+use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers};
+use crate::blocking::run_blocking;
+use crate::catalog::{FileInfo, FileLookup};
+use crate::data_directory::{ExpectedVolume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::name_pattern::NamePattern;
-use crate::volume::ExpectedVolume;
 
 impl Transfers {
     /// Also returns the reader, which keeps the file's peers.

@@ -10,8 +10,9 @@ use reelswarm_media::{
 };
 use reelswarm_store::{EntryKind, Selection, ShareListing, StoreError};
 
+use super::RangeReader;
 use super::error::run_cancellable_step;
-use super::{RangeReader, run_blocking};
+use crate::blocking::run_blocking;
 use crate::error::NodeError;
 
 #[derive(Default)]

@@ -20,8 +20,8 @@ use super::piece_io::StoreQueue;
 use super::seal_order::SealOrder;
 use super::seal_pacer::SealPacer;
 use super::storage::{CopyReader, PieceStorage, Target};
-use crate::control::FileAvailability;
 use crate::error::NodeError;
+use crate::replica::FileAvailability;
 
 /// The part of a session that the engine shares with blocking threads and commands.
 pub struct Session {

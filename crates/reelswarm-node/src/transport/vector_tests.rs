@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{FRAME_HEADER_BYTES, FrameKind, encode_frame_header};
 use super::handshake::{Hello, HelloReply};
-use crate::control::fleet::HealthReply;
-use crate::guest::{GuestMessage, GuestReply, Token};
-use crate::record::Record;
+use crate::data_directory::Record;
+use crate::fleet::HealthReply;
+use crate::rpc::{GuestMessage, GuestReply, Token};
 
 const VECTORS: &str = include_str!("../../../../docs/formats/wire-vectors.jsonl");
 

@@ -5,7 +5,7 @@ use reelswarm_node::NamePattern;
 use reelswarm_node::api::messages::{
     ListSubscriptions, ListWatches, LocalPath, RemoveSubscription, RemoveWatch, RuleList, Seconds,
 };
-use reelswarm_node::automation::{Label, Subscription, Watch};
+use reelswarm_node::config::{Label, Subscription, Watch};
 
 use super::CommandResult;
 use crate::arguments::{build_path_parser, parse_seconds};

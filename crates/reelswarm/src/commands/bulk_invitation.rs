@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use reelswarm_node::admission::{Invitation, Invitee};
 use reelswarm_node::api::messages::{CreateInvitation, ListMembers, Seconds};
-use reelswarm_node::control::{Invitation, Invitee};
 use reelswarm_node::text::fold_member_name;
 use reelswarm_node::{ErrorKind, MAX_LABEL_BYTES, NodeError};
 use serde::Serialize;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{select_all, try_join_all};
 use reelswarm_node::api::messages::{FetchFile, FileId, GetShareStatus, LocalPath, Seconds, ShareFile};
-use reelswarm_node::control::ShareState;
+use reelswarm_node::sharing::ShareState;
 use reelswarm_node::{ErrorKind, MIN_SAVING_MEMBER_COUNT, NodeError};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};

@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use reelswarm_node::admission::Invitee;
 use reelswarm_node::api::Client;
 use reelswarm_node::api::messages::{CreateInvitation, GetStatus};
-use reelswarm_node::control::{Invitee, NodeState};
+use reelswarm_node::replica::NodeState;
 use reelswarm_node::setup::{self, NetworkOptions};
 use reelswarm_node::{DataDirectory, NodeError};
 use tempfile::TempDir;

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use reelswarm_node::api::messages::{
-    CreateJob, FetchFile, FetchedFile, GetStatus, ListJobs, ListTransfers, ListVersions, Seconds, TransferProgress,
-    TransferSummary, UpdateJob,
+    CreateJob, FetchFile, FetchedFile, GetStatus, ListJobs, ListTransfers, ListVersions, Seconds, TransferSummary,
+    UpdateJob,
 };
 use reelswarm_node::api::{Client, PublicationTicket};
 use reelswarm_node::jobs::{Job, JobAction, JobId, JobState};
 use reelswarm_node::text::abbreviate_id;
+use reelswarm_node::transfer::TransferProgress;
 use reelswarm_node::{ErrorKind, NodeError};
 use tokio::sync::OnceCell;
 

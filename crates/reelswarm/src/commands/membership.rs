@@ -1,10 +1,10 @@
 //! `members`, `invite`, `invitations`, `voided` and `restore`.
 
+use reelswarm_node::admission::Invitee;
 use reelswarm_node::api::messages::{
     CreateInvitation, ListInvitations, ListMembers, ListVoidedFiles, LocalPath, MemberList, RestoreFile,
     RevokeInvitation,
 };
-use reelswarm_node::control::Invitee;
 use reelswarm_node::get_unix_seconds;
 use reelswarm_node::text::abbreviate_id;
 

@@ -1,8 +1,9 @@
 //! `status`, `list`, `versions` and `seeders`.
 
+use reelswarm_node::api::NodeStatus;
 use reelswarm_node::api::fleet_messages::{FleetReport, GetFleet};
 use reelswarm_node::api::messages::{FileOrder, GetStatus, ListFiles, ListSeeders, ListVersions, Seconds};
-use reelswarm_node::control::{FileSummary, NodeStatus, VersionSummary};
+use reelswarm_node::catalog::{FileSummary, VersionSummary};
 use reelswarm_node::get_unix_seconds;
 use reelswarm_node::text::abbreviate_id;
 use serde::Serialize;

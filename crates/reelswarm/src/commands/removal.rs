@@ -5,8 +5,8 @@ use std::io::IsTerminal;
 use reelswarm_node::api::messages::{
     Change, ConfirmEntries, Digest, ListUnconfirmed, PreviewRemoval, RejectEntries, RemoveMember, Seconds,
 };
-use reelswarm_node::control::{DecisionOutcome, EffectKind, EffectSummary, RemovalPlan};
 use reelswarm_node::error::NodeError;
+use reelswarm_node::removal::{DecisionOutcome, EffectKind, EffectSummary, RemovalPlan};
 use reelswarm_node::text::abbreviate_id;
 
 use super::CommandResult;

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use reelswarm_node::api::messages::{DismissShare, GetShareStatus, ListShares, Seconds, ShareFile};
-use reelswarm_node::control::{ShareState, ShareStatus};
+use reelswarm_node::sharing::{ShareState, ShareStatus};
 use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
 

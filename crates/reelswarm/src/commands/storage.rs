@@ -4,7 +4,7 @@ use reelswarm_node::api::messages::{
     CollectGarbage, GetDrainStatus, ListAtRiskFiles, ListRecoverable, LocalPath, RecoverFile, ScrubStore, Seconds,
     SeedFile, SetDraining, UnseedFile,
 };
-use reelswarm_node::control::{DrainStatus, ScrubReport};
+use reelswarm_node::copies::{DrainStatus, ScrubReport};
 use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
 

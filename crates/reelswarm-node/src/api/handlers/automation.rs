@@ -2,9 +2,10 @@
 
 use crate::api::Services;
 use crate::api::messages::{EmptyReply, ListSubscriptions, ListWatches, RemoveSubscription, RemoveWatch, RuleList};
-use crate::automation::{RuleStatus, Subscription, Watch, check_rule_directories};
-use crate::control::NodeState;
+use crate::automation::{RuleStatus, check_rule_directories};
+use crate::config::{Subscription, Watch};
 use crate::error::NodeError;
+use crate::replica::NodeState;
 
 pub async fn list_subscriptions(
     services: &Services,

@@ -13,13 +13,16 @@ use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 use super::fleet::list_fleet_checks;
 use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetConfigChanges, GetDiagnosis, Severity};
+use crate::api::status::NodeStatus;
 use crate::blocking::run_blocking;
 use crate::config::{Config, PendingChanges};
-use crate::control::fleet::{NamedDevice, check_store};
-use crate::control::{Control, NodeState, NodeStatus, PathFault, diagnose_path, list_unconfirmed_effects};
-use crate::damaged_records::describe_damaged_records;
-use crate::data_directory::DataDirectory;
+use crate::control::Control;
+use crate::data_directory::{DataDirectory, describe_damaged_records};
 use crate::error::NodeError;
+use crate::fleet::{NamedDevice, check_store};
+use crate::removal::list_unconfirmed_effects;
+use crate::replica::NodeState;
+use crate::rpc::{PathFault, diagnose_path};
 use crate::text::fold_text;
 
 /// Devices of one site that are dialed, and sites that are probed at once.

@@ -6,16 +6,20 @@ use reelswarm_crypto::FileId;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
-use super::{RESUME_ADVICE, RequestContext};
+use super::RESUME_ADVICE;
+use crate::api::context::RequestContext;
 use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::api::{PublicationTicket, Services};
-use crate::automation::derive_output_name;
-use crate::control::{Control, FileLookup, FileVersions, Freshness, explain_error};
+use crate::catalog::{FileLookup, FileVersions, explain_error};
+use crate::control::Control;
+use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::record_fetch;
-use crate::jobs::{Fetcher, Job, JobRequest, JobState, SwarmFetcher, get_expected_content, write_manifest};
+use crate::jobs::{
+    Fetcher, Job, JobRequest, JobState, SwarmFetcher, derive_output_name, get_expected_content, write_manifest,
+};
 use crate::local_path::{LocalPath, check_output_path, is_output_directory};
-use crate::volume::ExpectedVolume;
+use crate::replica::Freshness;
 
 pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));

@@ -5,12 +5,12 @@ use bytesize::ByteSize;
 use crate::api::Services;
 use crate::api::fleet_messages::{FleetReport, GetFleet};
 use crate::api::messages::{Change, Check, Severity};
-use crate::control::RemovalPlan;
-use crate::control::fleet::{
-    Backlog, Capacity, DeviceCapacity, FleetStatus, LargestDevice, NamedDevice, OutdatedDevice, RemovedDevice,
-    StoreState, name_devices,
-};
 use crate::error::NodeError;
+use crate::fleet::{
+    Backlog, Capacity, DeviceCapacity, FleetStatus, LargestDevice, NamedDevice, OutdatedDevice, StoreState,
+    name_devices,
+};
+use crate::removal::{RemovalPlan, RemovedDevice};
 
 pub async fn get_fleet(services: &Services, _: GetFleet) -> Result<FleetReport, NodeError> {
     let status = services.fleet.wait_for_status().await;

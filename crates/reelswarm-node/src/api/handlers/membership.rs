@@ -3,17 +3,20 @@
 use reelswarm_proto::version::STABLE_WIRE_VERSION;
 
 use super::fleet::{describe_incompatible_devices, report_removal};
+use crate::admission::{DEFAULT_INVITATION_LIFETIME, Invitation, UnusedInvitation};
 use crate::api::Services;
 use crate::api::messages::{
     Change, ConfirmEntries, CreateInvitation, EffectList, FileList, FileReference, InvitationList, ListInvitations,
     ListMembers, ListUnconfirmed, ListVoidedFiles, MemberList, PreviewRemoval, RejectEntries, RemoveMember,
     RestoreFile, RevokeInvitation, Seconds,
 };
-use crate::control::{
-    self, ChangeSelector, DEFAULT_INVITATION_LIFETIME, DecisionOutcome, DecisionRequest, FileSummary, Invitation,
-    KeptDevices, RemovalPlan, TargetSelector, UnusedInvitation, execute_removal, plan_removal, review_effects,
-};
+use crate::catalog::FileSummary;
 use crate::error::{ErrorKind, NodeError};
+use crate::removal::{
+    ChangeSelector, DecisionOutcome, DecisionRequest, KeptDevices, RemovalPlan, TargetSelector, execute_removal,
+    plan_removal, review_effects,
+};
+use crate::{admission, removal};
 
 pub async fn list_members(services: &Services, _: ListMembers) -> Result<MemberList, NodeError> {
     Ok(MemberList { members: services.control.list_members() })
@@ -25,11 +28,11 @@ pub async fn create_invitation(services: &Services, request: CreateInvitation) -
 }
 
 pub async fn list_invitations(services: &Services, _: ListInvitations) -> Result<InvitationList, NodeError> {
-    Ok(InvitationList { invitations: control::list_invitations(&services.control).await? })
+    Ok(InvitationList { invitations: admission::list_invitations(&services.control).await? })
 }
 
 pub async fn revoke_invitation(services: &Services, request: RevokeInvitation) -> Result<UnusedInvitation, NodeError> {
-    control::revoke_invitation(&services.control, &request.invitation_id).await
+    admission::revoke_invitation(&services.control, &request.invitation_id).await
 }
 
 pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Result<RemovalPlan, NodeError> {
@@ -122,6 +125,6 @@ pub async fn list_voided_files(services: &Services, _: ListVoidedFiles) -> Resul
 pub async fn restore_file(services: &Services, request: RestoreFile) -> Result<Change<FileReference>, NodeError> {
     let (grace_period, root_key_path) = (services.config.grace_period, request.root_key_path.as_deref());
     let (file_id, has_revocation) =
-        control::restore_file(&services.control, &request.file, grace_period, root_key_path).await?;
+        removal::restore_file(&services.control, &request.file, grace_period, root_key_path).await?;
     Ok(report_decision(services, FileReference { file_id }, has_revocation).await)
 }

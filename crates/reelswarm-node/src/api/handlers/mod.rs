@@ -19,9 +19,9 @@ use bytesize::ByteSize;
 use reelswarm_crypto::FileId;
 
 use super::Services;
-use super::context::{Deadline, RequestContext};
+use super::context::Deadline;
 use super::messages::Change;
-use crate::control::FileLookup;
+use crate::catalog::FileLookup;
 use crate::error::{ErrorKind, NodeError};
 use crate::transfer::{Phase, TransferProgress};
 

@@ -6,11 +6,12 @@ use reelswarm_crypto::FileId;
 use reelswarm_log::AuthorError;
 use reelswarm_proto::replica::{Replica, ReplicaError};
 
-use super::RequestContext;
 use super::queries::list_files;
+use crate::api::context::RequestContext;
 use crate::api::messages::{Change, ListFiles, OwnFileSelector, ReshareFiles, RetractFiles, SelectedFiles};
-use crate::control::{Freshness, explain_error};
+use crate::catalog::explain_error;
 use crate::error::{ErrorKind, NodeError};
+use crate::replica::Freshness;
 use crate::wall_clock::get_unix_seconds;
 
 pub async fn retract_files(

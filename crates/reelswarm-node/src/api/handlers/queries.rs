@@ -9,8 +9,9 @@ use crate::api::messages::{
     TransferList, TransferSummary, VersionList,
 };
 use crate::api::search::FileFilter;
-use crate::control::{FileLookup, FileSelection, FileVersions, NodeStatus};
-use crate::damaged_records::describe_damaged_records;
+use crate::api::status::NodeStatus;
+use crate::catalog::{FileLookup, FileSelection, FileVersions};
+use crate::data_directory::describe_damaged_records;
 use crate::error::NodeError;
 use crate::transfer::TransferProgress;
 

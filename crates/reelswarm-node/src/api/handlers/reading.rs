@@ -7,13 +7,13 @@ use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_store::{Entry, EntryKind, ShareListing};
 use unicode_normalization::UnicodeNormalization;
 
-use super::RequestContext;
 use super::fetching::is_selected_by_id;
+use crate::api::context::RequestContext;
 use crate::api::item_messages::{Contents, Item, ItemKind, ListContents, PlayFile, PlaybackAddress};
 use crate::api::playback::Media;
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
-use crate::control::FileVersions;
+use crate::catalog::FileVersions;
 use crate::error::{ErrorKind, NodeError};
 use crate::transfer::{RangeReader, Transfers};
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::RequestContext;
 use crate::api::Services;
+use crate::api::context::RequestContext;
 use crate::api::messages::{
     AuditPage, Delivery, GetDelivery, GetMetrics, ListAuditRecords, ListEvents, Metrics, SiteDelivery,
 };

@@ -3,11 +3,12 @@
 use reelswarm_proto::replica::MIN_COPY_COUNT;
 use reelswarm_store::LinkPolicy;
 
-use super::RequestContext;
 use crate::api::Services;
+use crate::api::context::RequestContext;
 use crate::api::messages::{DismissShare, FileReference, GetShareStatus, ListShares, ShareFile, ShareList};
-use crate::control::{FileVersions, ShareState, ShareStatus};
+use crate::catalog::FileVersions;
 use crate::error::NodeError;
+use crate::sharing::{ShareState, ShareStatus};
 use crate::transfer::ShareOptions;
 
 pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result<ShareStatus, NodeError> {

@@ -4,18 +4,21 @@ use reelswarm_proto::replica::RetainedPinAction;
 use reelswarm_proto::version::WIRE_VERSION;
 
 use super::fetching::resolve_output_path;
-use super::{Deadline, RequestContext};
 use crate::api::Services;
+use crate::api::context::{Deadline, RequestContext};
 use crate::api::fleet_messages::RecoverableList;
 use crate::api::messages::{
     CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
     ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
 };
-use crate::control::fleet::name_devices;
-use crate::control::{AtRiskFile, DrainStatus, FileLookup, Freshness, ScrubReport};
+use crate::catalog::FileLookup;
+use crate::copies::{DrainStatus, ScrubReport};
+use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
-use crate::recovery::RecoverySearch;
-use crate::volume::ExpectedVolume;
+use crate::fleet::name_devices;
+use crate::replica::Freshness;
+use crate::retention::RecoverySearch;
+use crate::sharing::AtRiskFile;
 
 pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<FileReference, NodeError> {
     let file_id = services.resolve_file(&request.file).await?;

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::{env, fs, io};
 
 use crate::api::Services;
-use crate::api::messages::{DirectoryEntry, DirectoryListing, ListDirectory, LocalPath, OpenWebPage, WebPageAddress};
+use crate::api::messages::{DirectoryEntry, DirectoryListing, ListDirectory, OpenWebPage, WebPageAddress};
 use crate::blocking::run_blocking;
 use crate::error::{ErrorKind, NodeError};
+use crate::local_path::LocalPath;
 
 /// Bounds the reply for a frame sequence. The page accepts a typed path for an entry that is not listed.
 const MAX_DIRECTORY_ENTRY_COUNT: usize = 2_000;

@@ -12,8 +12,10 @@ use tokio::sync::SetOnce;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::control::{Control, FileVersions, Freshness};
+use crate::catalog::FileVersions;
+use crate::control::Control;
 use crate::error::NodeError;
+use crate::replica::Freshness;
 use crate::transfer::{RangeReader, Transfers};
 
 /// A player ends its request to seek. The file keeps its peers and pieces for this long afterwards.

@@ -18,12 +18,13 @@ use tokio::net::TcpListener;
 use tokio::sync::{OnceCell, mpsc};
 
 use self::guard::Guard;
-use super::messages::{LocalPath, WebPageAddress};
+use super::messages::WebPageAddress;
 use super::tcp_server::serve_router;
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
+use crate::local_path::LocalPath;
 
 const LAUNCH_FILE_NAME: &str = "web-page.html";
 const TOKEN_BYTES: usize = 32;

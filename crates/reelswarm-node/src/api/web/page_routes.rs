@@ -7,9 +7,10 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 
-use crate::api::messages::{EmptyReply, ErrorReply, FileReference, LocalPath};
+use crate::api::messages::{EmptyReply, ErrorReply, FileReference};
 use crate::control::Control;
 use crate::error::{ErrorKind, NodeError};
+use crate::local_path::LocalPath;
 
 type Reply<T> = Result<Json<T>, (StatusCode, Json<ErrorReply>)>;
 

@@ -9,10 +9,9 @@ use reelswarm_sys::{find_mount_point, read_mount_id};
 use serde::{Deserialize, Serialize};
 
 use crate::blocking::run_blocking;
-use crate::data_directory::describe_io_error;
+use crate::data_directory::{VolumeIdentity, describe_io_error};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
-use crate::volume::VolumeIdentity;
 
 /// The timestamps of a file system lag behind the clock by up to a kernel tick.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);

@@ -8,9 +8,8 @@ use std::path::Path;
 
 use crate::automation::table::MARKER_EXTENSION;
 use crate::blocking::run_blocking;
-use crate::data_directory::{FILE_MODE, create_private_directory, describe_io_error};
+use crate::data_directory::{ChangeTime, FILE_MODE, create_private_directory, describe_io_error};
 use crate::error::NodeError;
-use crate::token_marker::ChangeTime;
 
 /// Creates the marker if it is missing. The next write of the state makes its name durable.
 pub(super) async fn read_marker_time(state_path: &Path) -> Result<ChangeTime, NodeError> {

@@ -15,15 +15,15 @@ use super::directory::DirectoryIdentity;
 use super::marker::read_marker_time;
 use super::poll_sealing;
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState, list_own_share_numbers};
-use crate::automation::Watch;
 use crate::automation::table::RuleContext;
 use crate::automation::version_stacks::{VersionStacks, build_key};
 use crate::automation::versions::ShareVersions;
-use crate::control::{Control, Freshness};
-use crate::data_directory::describe_io_error;
+use crate::config::Watch;
+use crate::control::Control;
+use crate::data_directory::{decode_line, describe_io_error};
 use crate::error::NodeError;
-use crate::json_record::decode_line;
 use crate::local_path::LocalPath;
+use crate::replica::Freshness;
 
 #[derive(Deserialize)]
 #[serde(untagged)]

@@ -38,14 +38,16 @@ use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, Wa
 use self::tombstone::{create_tombstones, delete_tombstones, list_tombstones};
 use super::table::{Rule, RuleContext};
 use super::version_stacks::{VersionStacks, build_key};
-use super::{Environment, Label, RuleDetails, Watch, check_rule_directories};
+use super::{Environment, RuleDetails, check_rule_directories};
 use crate::blocking::run_blocking;
-use crate::control::{Control, Freshness, ShareState};
-use crate::data_directory::describe_io_error;
+use crate::config::{Label, Watch};
+use crate::control::Control;
+use crate::data_directory::{check_inner_volumes, check_volume, describe_io_error};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
+use crate::replica::Freshness;
+use crate::sharing::ShareState;
 use crate::transfer::ShareOptions;
-use crate::volume::{check_inner_volumes, check_volume};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Spaces the scans of all items, so that an idle watch inspects at most 200 files a second on average.

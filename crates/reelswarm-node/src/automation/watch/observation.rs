@@ -84,7 +84,7 @@ mod tests {
     use reelswarm_crypto::Digest;
 
     use super::*;
-    use crate::automation::Watch;
+    use crate::config::Watch;
 
     /// `changes` are pairs of a time in seconds and a file count. Returns the seconds until the item is shared.
     fn compute_share_time(changes: &[(u64, usize)]) -> u64 {

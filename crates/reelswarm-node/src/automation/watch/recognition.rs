@@ -13,11 +13,10 @@ use reelswarm_store::{Fingerprint, compute_content_digest};
 use super::Watcher;
 use super::directory::{DirectoryIdentity, DirectoryMatch};
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
-use crate::automation::output_name::{derive_output_name, has_share_timestamp, is_output_time};
 use crate::automation::subscription::scan_index;
 use crate::automation::version_stacks::build_key;
 use crate::error::NodeError;
-use crate::jobs::decode_output_time;
+use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, is_output_time};
 
 /// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
 const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;

@@ -17,12 +17,12 @@ use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
-use crate::control::{Control, FileLookup};
+use crate::catalog::FileLookup;
+use crate::control::Control;
+use crate::data_directory::{ChangeTime, decode_line, list_record_paths};
 use crate::error::NodeError;
 use crate::jobs::get_expected_content;
-use crate::json_record::{decode_line, list_record_paths};
 use crate::local_path::LocalPath;
-use crate::token_marker::ChangeTime;
 
 /// A further version of an item replaces its oldest one in `earlier_versions`.
 const MAX_EARLIER_VERSION_COUNT: usize = 100;

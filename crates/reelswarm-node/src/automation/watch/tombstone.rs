@@ -13,9 +13,8 @@ use super::state::WatchState;
 use crate::automation::Environment;
 use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
 use crate::blocking::run_blocking;
-use crate::data_directory::describe_io_error;
+use crate::data_directory::{check_volume, describe_io_error};
 use crate::error::NodeError;
-use crate::volume::check_volume;
 
 /// A volume that does not respond delays `unwatch` by at most this.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);

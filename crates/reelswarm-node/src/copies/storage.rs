@@ -1,0 +1,205 @@
+//! Queries and commands about the copies in this device's piece store.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::FileRef;
+use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError, SpaceLease, SpacePurpose, VolumeSpace};
+use reelswarm_proto::transfer::TransferKind;
+use reelswarm_store::{PieceStore, StoreError, VolumeUsage};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::views::DrainStatus;
+use crate::blocking::run_blocking;
+use crate::control::Control;
+use crate::error::NodeError;
+
+/// Bounds of the pause between the attempts of a reservation that waits for the file system to free blocks.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const HUNG_STORE_MESSAGE: &str = "the volume of the piece store does not respond; reconnect it";
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A check of a hanging volume never returns its thread, so only one runs at a time.
+static STORE_CHECK_PERMIT: Semaphore = Semaphore::const_new(1);
+
+/// Releases its [`SpaceLease`] when it is dropped.
+pub struct CopyLease {
+    control: Control,
+    lease: Option<SpaceLease>,
+}
+
+impl Drop for CopyLease {
+    fn drop(&mut self) {
+        let lease = self.lease.take().expect("only `drop` takes the lease");
+        self.control.update_replica(|replica, _| replica.release_lease(lease));
+    }
+}
+
+pub(crate) fn convert_usage(usage: VolumeUsage) -> VolumeSpace {
+    let VolumeUsage { total_bytes, free_bytes, allocated_bytes, unfreed_bytes, may_delay_frees, free_inode_count } =
+        usage;
+    VolumeSpace { total_bytes, free_bytes, allocated_bytes, unfreed_bytes, may_delay_frees, free_inode_count }
+}
+
+impl Control {
+    pub(crate) fn store(&self) -> &Arc<PieceStore> {
+        &self.0.store
+    }
+
+    /// Runs `inspect` for a request that must be answered while the store's volume hangs.
+    pub(crate) async fn inspect_store<T: Send + 'static>(
+        &self,
+        inspect: fn(&PieceStore) -> Result<T, StoreError>,
+    ) -> Result<T, NodeError> {
+        let store = self.store().clone();
+        let check = async {
+            let permit = STORE_CHECK_PERMIT.acquire().await.map_err(NodeError::other)?;
+            run_blocking(move || {
+                let _permit = permit;
+                inspect(&store)
+            })
+            .await
+        };
+        let describe_timeout =
+            |_| NodeError::other(format!("the piece store does not respond within {STORE_CHECK_TIMEOUT:?}"));
+        timeout(STORE_CHECK_TIMEOUT, check).await.map_err(describe_timeout)?
+    }
+
+    /// Returns after the evicted copies, and any earlier copy of `file_id`, are deleted.
+    pub async fn reserve_space(
+        &self,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+    ) -> Result<CopyLease, NodeError> {
+        let mut retry_delay = Duration::ZERO;
+        loop {
+            self.wait_for_responsive_store().await;
+            self.report_free_space().await?;
+            // In a task of its own, the lease is created and released even if the caller stops waiting.
+            let (control, reservation) =
+                (self.clone(), self.submit_command(Command::ReserveSpace { file_id, size_bytes, purpose }));
+            let task = tokio::spawn(async move {
+                let create_lease = |output| match output {
+                    CommandOutput::SpaceReserved(lease) => CopyLease { control, lease: Some(lease) },
+                    output => unreachable!("a reservation returned {output:?}"),
+                };
+                reservation.await.map(|result| result.map(create_lease))
+            });
+            let result = task.await.map_err(NodeError::other)?.map_err(NodeError::other)?;
+            self.wait_for_deletions().await;
+            if !matches!(result, Err(ReplicaError::EvictionPending)) {
+                return Ok(result?);
+            }
+            let store = self.store().clone();
+            run_blocking(move || store.expedite_frees()).await?;
+            sleep(retry_delay).await;
+            retry_delay = (2 * retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        }
+    }
+
+    /// Returns the purpose of a reservation for plaintext at `output_path`. Fails if `output_path` exists.
+    pub async fn locate_output(&self, output_path: PathBuf) -> Result<SpacePurpose, NodeError> {
+        let store = self.store().clone();
+        Ok(match run_blocking(move || store.measure_output_volume(&output_path)).await? {
+            Some((volume_id, usage)) => SpacePurpose::FetchToVolume { volume_id, space: convert_usage(usage) },
+            None => SpacePurpose::Fetch,
+        })
+    }
+
+    /// The sealed copy must match the share's manifest root and be synced.
+    pub async fn report_completion(&self, file_id: FileId, kind: TransferKind) {
+        self.record_first_commit(file_id).await;
+        kind.build_completion_event(file_id).into_iter().for_each(|event| self.report_event(event));
+    }
+
+    pub fn report_copy_damaged(&self, file_id: FileId) {
+        // An upload also fails if this daemon has just deleted the copy.
+        if self.lock_replica().get_local_copy(file_id).is_some() {
+            tracing::warn!(%file_id, "a stored copy is damaged");
+        }
+        self.0.verified_change_times.lock().invalidate_time(file_id);
+        self.report_event(Event::CopyDamaged(file_id));
+    }
+
+    pub(crate) fn set_store_hung(&self, is_hung: bool) {
+        self.0.is_store_hung.send_replace(is_hung);
+        *self.0.store_error.lock() = is_hung.then(|| HUNG_STORE_MESSAGE.to_owned());
+    }
+
+    pub(crate) async fn wait_for_responsive_store(&self) {
+        let mut is_hung = self.0.is_store_hung.subscribe();
+        is_hung.wait_for(|is_hung| !is_hung).await.expect("`self` owns the sender");
+    }
+
+    /// Does not wait for the replica, which gets `file_ids` with the next measurement of the volume.
+    pub fn set_served_copies(&self, file_ids: BTreeSet<FileId>) {
+        *self.0.served_ids.lock() = file_ids;
+    }
+
+    pub(crate) async fn report_free_space(&self) -> Result<(), NodeError> {
+        if *self.0.is_store_hung.borrow() {
+            return Err(StoreError::StoreUnavailable { path: self.store().directory().to_owned() }.into());
+        }
+        let store = self.store().clone();
+        let result = run_blocking(move || store.measure_volume()).await;
+        *self.0.store_error.lock() = result.as_ref().err().map(NodeError::to_string);
+        let served_ids = self.0.served_ids.lock().clone();
+        self.report_event(Event::CopiesServed(served_ids));
+        // An unavailable store is not reported as full, which would evict its copies.
+        self.report_event(Event::VolumeMeasured(convert_usage(result?)));
+        Ok(())
+    }
+
+    /// Announces the copy once it is complete, and fetches it in the background if it is not.
+    pub async fn seed_file(&self, file_id: FileId) -> Result<(), NodeError> {
+        self.run_command(Command::Seed(file_id)).await.map(drop)
+    }
+
+    pub async fn unseed_file(&self, file_id: FileId) -> Result<(), NodeError> {
+        self.run_command(Command::Unseed(file_id)).await.map(drop)
+    }
+
+    /// Returns the number of bytes freed.
+    pub async fn collect_garbage(&self) -> Result<u64, NodeError> {
+        let output = self.run_command(Command::CollectGarbage).await?;
+        let CommandOutput::FreedBytes(freed_bytes) = output else { unreachable!("CollectGarbage returned {output:?}") };
+        self.wait_for_deletions().await;
+        Ok(freed_bytes)
+    }
+
+    pub async fn set_draining(&self, is_draining: bool) -> Result<(), NodeError> {
+        self.run_command(Command::SetDraining(is_draining)).await.map(drop)
+    }
+
+    pub(crate) fn remove_forgotten_pin(&self, file_ref: FileRef) {
+        self.update_replica(|replica, _| replica.remove_forgotten_pin(file_ref));
+    }
+
+    pub fn get_drain_status(&self) -> DrainStatus {
+        let storage = self.lock_replica().get_storage_status();
+        DrainStatus {
+            is_draining: storage.is_draining,
+            pinned_file_count: storage.pinned_copy_count,
+            voided_file_count: storage.voided_copy_count,
+            pinned_bytes: storage.pinned_bytes,
+            waiting_reason: None,
+        }
+    }
+
+    /// Also returns if the drain is cancelled.
+    pub async fn wait_until_drained(&self) -> DrainStatus {
+        let is_finished = |status: &DrainStatus| status.pinned_file_count == 0 || !status.is_draining;
+        self.wait_until(|| Some(self.get_drain_status()).filter(is_finished)).await
+    }
+
+    async fn wait_for_deletions(&self) {
+        let mut deletions = self.0.pending_deletions.subscribe();
+        deletions.wait_for(|queue| queue.is_empty()).await.expect("`self` owns the sender");
+    }
+}

@@ -1,0 +1,182 @@
+//! Asks holders whether they have their copies now, and answers that question.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{FileState, Holding};
+use reelswarm_proto::replica::Event;
+use tokio::time::{Instant, timeout_at};
+
+use crate::control::Control;
+use crate::rpc::{CopyReply, GuestMessage, Survey, run_survey, visit_with_log};
+
+/// The holder opens each copy, so one query takes up to a few seconds on a hard disk.
+const MAX_QUERIED_FILE_COUNT: usize = 256;
+/// Ends a query of a store that hangs. The remaining copies are not confirmed.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long one query waits for the rereads of modified copies. They continue, so a later query finds their results.
+const REREAD_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct CopyConfirmations {
+    /// The files that too few machines have confirmed.
+    pub unconfirmed_ids: Vec<FileId>,
+    /// The devices whose confirmations count.
+    pub holders: BTreeSet<DeviceId>,
+}
+
+struct CopySurvey {
+    control: Control,
+    file_ids: Vec<FileId>,
+    /// These are indexes into `file_ids`.
+    unconfirmed_indexes: BTreeSet<usize>,
+    indexes_by_holder: HashMap<DeviceId, Vec<usize>>,
+    /// The retracted files, which any device may hold.
+    unlisted_indexes: Vec<usize>,
+    /// The devices that have confirmed each of `file_ids`.
+    holders: Vec<Vec<DeviceId>>,
+    required_count: usize,
+}
+
+impl Survey for CopySurvey {
+    /// The indexes of the files that one holder has confirmed.
+    type Answer = (DeviceId, Vec<usize>);
+
+    fn is_complete(&self) -> bool {
+        self.unconfirmed_indexes.is_empty()
+    }
+
+    fn create_request(&self, holder: DeviceId) -> Option<BoxFuture<'static, Self::Answer>> {
+        let indexes = self.indexes_by_holder.get(&holder).into_iter().flatten().chain(&self.unlisted_indexes);
+        let indexes = indexes.filter(|index| self.unconfirmed_indexes.contains(index));
+        let files: Vec<_> = indexes.map(|&index| (index, self.file_ids[index])).collect();
+        (!files.is_empty()).then(|| Box::pin(query_holder(self.control.clone(), holder, files)) as _)
+    }
+
+    fn record_answer(&mut self, (holder, mut indexes): Self::Answer) {
+        indexes.retain(|index| self.unconfirmed_indexes.contains(index));
+        for index in indexes {
+            self.holders[index].push(holder);
+            if self.control.lock_replica().count_machines(&self.holders[index]) >= self.required_count {
+                self.unconfirmed_indexes.remove(&index);
+            }
+        }
+    }
+}
+
+async fn query_holder(control: Control, holder: DeviceId, files: Vec<(usize, FileId)>) -> (DeviceId, Vec<usize>) {
+    let mut confirmed_indexes = Vec::new();
+    for files in files.chunks(MAX_QUERIED_FILE_COUNT) {
+        let file_ids = files.iter().map(|(_, file_id)| *file_id).collect();
+        let reply = if holder == control.device_id() {
+            control.check_held_copies(file_ids).await
+        } else {
+            control.request_guest_reply::<CopyReply>(holder, GuestMessage::QueryCopies(file_ids)).await.flatten()
+        };
+        let Ok(flags) = reply else { break };
+        confirmed_indexes.extend(files.iter().zip(flags).filter_map(|((index, _), is_held)| is_held.then_some(*index)));
+    }
+    (holder, confirmed_indexes)
+}
+
+impl Control {
+    /// Asks current devices outside `excluded_ids`, until `required_count` machines confirm a complete copy of each file.
+    pub(crate) async fn survey_copies(
+        &self,
+        file_ids: Vec<FileId>,
+        excluded_ids: &BTreeSet<DeviceId>,
+        required_count: usize,
+    ) -> CopyConfirmations {
+        self.survey_holders(file_ids, excluded_ids, required_count, |_| true).await
+    }
+
+    /// As [`Self::survey_copies`], but another device is asked about a listed file only if its holding passes `is_eligible`.
+    pub(crate) async fn survey_holders(
+        &self,
+        file_ids: Vec<FileId>,
+        excluded_ids: &BTreeSet<DeviceId>,
+        required_count: usize,
+        is_eligible: fn(Holding) -> bool,
+    ) -> CopyConfirmations {
+        let indexes = Vec::from_iter(0..file_ids.len());
+        let (mut indexes_by_holder, mut unlisted_indexes) = (HashMap::<DeviceId, Vec<usize>>::new(), Vec::new());
+        visit_with_log(self, &indexes, |log, index| {
+            if log.get_file_state(file_ids[index]) == FileState::Retracted {
+                return unlisted_indexes.push(index);
+            }
+            let holders = log.list_holders(file_ids[index]).into_iter();
+            let holders = holders.filter_map(|(holder, holding)| is_eligible(holding).then_some(holder));
+            // This device may not have announced all of its copies yet.
+            for holder in BTreeSet::from_iter(holders.chain([self.device_id()])) {
+                indexes_by_holder.entry(holder).or_default().push(index);
+            }
+        })
+        .await;
+        let mut device_ids = Vec::from_iter(self.lock_replica().log().iter_current_device_ids());
+        device_ids.retain(|id| {
+            !excluded_ids.contains(id) && (indexes_by_holder.contains_key(id) || !unlisted_indexes.is_empty())
+        });
+        let mut survey = CopySurvey {
+            control: self.clone(),
+            holders: vec![Vec::new(); file_ids.len()],
+            file_ids,
+            unconfirmed_indexes: BTreeSet::from_iter(indexes),
+            indexes_by_holder,
+            unlisted_indexes,
+            required_count,
+        };
+        run_survey(self, &mut survey, device_ids).await;
+        CopyConfirmations {
+            unconfirmed_ids: survey.unconfirmed_indexes.iter().map(|index| survey.file_ids[*index]).collect(),
+            holders: survey.holders.into_iter().flatten().collect(),
+        }
+    }
+
+    /// Returns for each file whether this device seeds or pins it, and the store has the committed copy now, unchanged
+    /// since its last verification.
+    pub(crate) async fn check_held_copies(&self, mut file_ids: Vec<FileId>) -> CopyReply {
+        file_ids.truncate(MAX_QUERIED_FILE_COUNT);
+        let (start_time, mut flags) = (Instant::now(), vec![false; file_ids.len()]);
+        for (file_id, flag) in file_ids.into_iter().zip(&mut flags) {
+            let check = self.check_held_copy(file_id, start_time + REREAD_TIMEOUT);
+            let Ok(is_held) = timeout_at(start_time + QUERY_TIMEOUT, check).await else { break };
+            *flag = is_held;
+        }
+        Ok(flags)
+    }
+
+    async fn check_held_copy(&self, file_id: FileId, reread_deadline: Instant) -> bool {
+        let copy = {
+            let replica = self.lock_replica();
+            // After a restore, the ciphertext of a retracted file can lack the entries without which nobody can read it.
+            let has_entries =
+                replica.log().get_file(file_id).is_some() || replica.list_recovery_entries(file_id).is_some();
+            replica.get_local_copy(file_id).filter(|_| has_entries)
+        };
+        if !copy.is_some_and(|copy| copy.is_complete && (copy.is_pinned || copy.is_seeded)) {
+            return false;
+        }
+        let event = self.check_copy_presence(file_id).await;
+        if !matches!(event, Event::CopyModified(_)) || !self.0.removals.reread_ids.lock().insert(file_id) {
+            return matches!(event, Event::CopyPresent(_));
+        }
+        let control = self.clone();
+        let reread = tokio::spawn(async move {
+            let _guard = control.0.removals.reread_lock.lock().await;
+            let is_intact = control.reread_copy(file_id).await;
+            control.0.removals.reread_ids.lock().remove(&file_id);
+            is_intact
+        });
+        matches!(timeout_at(reread_deadline, reread).await, Ok(Ok(true)))
+    }
+
+    /// Reads every piece from the drive, and returns whether all are intact. A damaged copy is withdrawn.
+    pub(crate) async fn reread_copy(&self, file_id: FileId) -> bool {
+        let is_intact = matches!(self.check_copy_content(file_id).await, Event::CopyVerified(_));
+        if !is_intact {
+            self.report_copy_damaged(file_id);
+        }
+        is_intact
+    }
+}

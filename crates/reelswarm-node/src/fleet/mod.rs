@@ -1,0 +1,229 @@
+//! The versions of the group's devices and, for admins, their storage and the removed machines that files depend on.
+//!
+//! Invariant: a device asks others only while a client asks it. An idle group sends nothing for this, and the log holds
+//! none of it, so the results are observations of one device and never an input of the index (I1, I5).
+
+mod capacity;
+mod health;
+mod probes;
+#[cfg(test)]
+mod tests;
+mod versions;
+
+use std::fmt;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::Log;
+use reelswarm_proto::version::WIRE_VERSION;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
+
+pub use self::capacity::{Capacity, DeviceCapacity, LargestDevice, StoreState, Usage};
+pub use self::health::Backlog;
+#[cfg(test)]
+pub(crate) use self::health::HealthReply;
+pub(crate) use self::health::{check_store, is_admin, list_admin_devices, report_health};
+use self::probes::{PROBE_LIFETIME, ProbeTable, probe_devices};
+pub use self::versions::OutdatedDevice;
+use crate::control::Control;
+use crate::removal::{ErasureChecker, RemovedDevice, collect_inventories, join_names};
+use crate::replica::NodeState;
+use crate::text::abbreviate_id;
+use crate::transport::Transport;
+
+/// The wire version of release 0.1.0, which gets no link.
+const FIRST_WIRE_VERSION: u16 = 1;
+/// The devices that one refresh asks besides the storage devices, at about 1 kB each way.
+const MAX_SAMPLED_DEVICE_COUNT: usize = 32;
+/// The age at which a status is renewed for a client that polls, such as the web page, and for one that waits.
+const MAX_POLLED_AGE: Duration = Duration::from_secs(30);
+const MAX_AWAITED_AGE: Duration = Duration::from_secs(5);
+/// A refresh publishes the answers so far after this time, which covers three round trips between continents.
+pub(crate) const INTERIM_DELAY: Duration = Duration::from_millis(800);
+/// How long `remove` waits for the inventories of its targets, which may be switched off next.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FleetStatus {
+    pub outdated_devices: Vec<OutdatedDevice>,
+    /// The devices that have not stated their versions to this daemon. Only an admin's `doctor` lists them.
+    #[serde(skip)]
+    pub unknown_version_devices: Vec<NamedDevice>,
+    /// Only on an admin's device that reaches the group.
+    pub capacity: Option<Capacity>,
+    /// Likewise.
+    pub removed_devices: Vec<RemovedDevice>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NamedDevice {
+    pub member: String,
+    pub site: String,
+    pub device_id: DeviceId,
+}
+
+impl NamedDevice {
+    pub(crate) fn new(log: &Log, device_id: DeviceId) -> Self {
+        let member = log.get_device(device_id).map(|device| device.member_name.to_owned()).unwrap_or_default();
+        let site = log.get_last_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
+        Self { member, site, device_id }
+    }
+}
+
+impl fmt::Display for NamedDevice {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} ({})", self.member, abbreviate_id(self.device_id))
+    }
+}
+
+/// Names the first few of `devices`, and counts the others.
+pub fn name_devices<'a>(devices: impl ExactSizeIterator<Item = &'a NamedDevice>) -> String {
+    let device_count = devices.len();
+    join_names(devices.map(NamedDevice::to_string), device_count)
+}
+
+#[derive(Clone)]
+pub(crate) struct Fleet(Arc<Shared>);
+
+struct Shared {
+    control: Control,
+    transport: Transport,
+    probes: Mutex<ProbeTable>,
+    /// Held while a status is computed, so that none replaces a later one.
+    publication_lock: tokio::sync::Mutex<()>,
+    erasure: ErasureChecker,
+    /// The start time and the task of the latest background refresh.
+    refresh: Mutex<Option<(Instant, JoinHandle<()>)>>,
+    /// With the time of its computation.
+    status: watch::Sender<(Instant, Arc<FleetStatus>)>,
+}
+
+impl Fleet {
+    pub fn new(control: Control, transport: Transport) -> Self {
+        let (probes, publication_lock, erasure, refresh) = Default::default();
+        let status = watch::Sender::new((Instant::now(), Arc::default()));
+        Self(Arc::new(Shared { control, transport, probes, publication_lock, erasure, refresh, status }))
+    }
+
+    /// Returns the latest status at once, and renews an old one in the background. It omits the removed devices.
+    pub fn poll_status(&self) -> Arc<FleetStatus> {
+        self.start_refresh(MAX_POLLED_AGE);
+        self.0.status.borrow().1.clone()
+    }
+
+    /// Returns a recent status, after at most `INTERIM_DELAY` of waiting for other devices.
+    pub async fn wait_for_status(&self) -> Arc<FleetStatus> {
+        let (start_time, mut receiver) = (self.start_refresh(MAX_AWAITED_AGE), self.0.status.subscribe());
+        let removed_devices = self.list_removed_devices(Some(INTERIM_DELAY)).await;
+        let status = receiver.wait_for(|(time, _)| Some(*time) >= start_time).await;
+        Arc::new(FleetStatus { removed_devices, ..FleetStatus::clone(&status.expect("`self` owns the sender").1) })
+    }
+
+    /// Asks every device if this is an admin's, which takes 26 s at most in a group of 2,000.
+    pub async fn survey_devices(&self) -> Arc<FleetStatus> {
+        let device_ids = if self.is_admin() {
+            self.0.control.lock_replica().log().iter_current_device_ids().collect()
+        } else {
+            self.select_devices()
+        };
+        let ((), removed_devices) = tokio::join!(probe_devices(self, device_ids), self.list_removed_devices(None));
+        let mut status = FleetStatus { removed_devices, ..FleetStatus::clone(&*self.publish_status().await) };
+        if self.is_admin() {
+            let Shared { control, transport, .. } = &*self.0;
+            status.unknown_version_devices =
+                versions::list_unknown_devices(control.lock_replica().log(), transport, control.device_id());
+        }
+        Arc::new(status)
+    }
+
+    async fn list_removed_devices(&self, max_wait: Option<Duration>) -> Vec<RemovedDevice> {
+        if !self.is_admin() || self.0.control.get_state() != NodeState::Ready {
+            return Vec::new();
+        }
+        self.0.erasure.list_devices(&self.0.control, max_wait).await
+    }
+
+    /// Asks the removed devices what they store.
+    pub async fn collect_inventories(&self) {
+        collect_inventories(&self.0.control, INVENTORY_TIMEOUT).await;
+    }
+
+    /// Returns the current devices that cannot receive an entry, because they have not been upgraded from release
+    /// 0.1.0. It asks each of them first, since an upgraded device may not have connected yet.
+    pub async fn list_incompatible_devices(&self) -> Vec<NamedDevice> {
+        let list_devices = || self.list_outdated_devices().into_iter().filter(|outdated| !outdated.is_compatible);
+        probe_devices(self, list_devices().map(|outdated| outdated.device.device_id).collect()).await;
+        list_devices().map(|outdated| outdated.device).collect()
+    }
+
+    fn is_admin(&self) -> bool {
+        health::is_admin(&self.0.control, self.0.control.device_id())
+    }
+
+    pub fn list_outdated_devices(&self) -> Vec<OutdatedDevice> {
+        let Shared { control, transport, .. } = &*self.0;
+        versions::list_outdated_devices(control.lock_replica().log(), transport, control.device_id())
+    }
+
+    /// Returns the start time of the latest refresh. A syncing device starts none, because its log is incomplete.
+    fn start_refresh(&self, max_age: Duration) -> Option<Instant> {
+        let mut refresh = self.0.refresh.lock();
+        let is_due = refresh.as_ref().is_none_or(|(time, task)| task.is_finished() && time.elapsed() >= max_age);
+        if is_due && self.0.control.get_state() != NodeState::Syncing {
+            *refresh = Some((Instant::now(), tokio::spawn(self.clone().run_refresh())));
+        }
+        refresh.as_ref().map(|(start_time, _)| *start_time)
+    }
+
+    async fn run_refresh(self) {
+        let mut probes = pin!(probe_devices(&self, self.select_devices()));
+        if timeout(INTERIM_DELAY, &mut probes).await.is_err() {
+            tokio::join!(self.publish_status(), probes);
+        }
+        self.publish_status().await;
+    }
+
+    /// Selects the devices whose last answer is the oldest: any of them for an admin, and otherwise outdated ones.
+    /// An admin always asks the storage devices.
+    fn select_devices(&self) -> Vec<DeviceId> {
+        let (Shared { control, transport, .. }, is_admin) = (&*self.0, self.is_admin());
+        let (replica, own_id) = (control.lock_replica(), control.device_id());
+        let (log, probes) = (replica.log(), self.0.probes.lock());
+        let is_required = |&id: &DeviceId| id == own_id || log.get_device_info(id).is_some_and(|info| info.is_storage);
+        let (mut device_ids, mut candidates): (Vec<_>, Vec<_>) =
+            log.iter_current_device_ids().partition(|id| is_admin && is_required(id));
+        let get_start_time = |device_id: &DeviceId| probes.get(device_id).map(|probe| probe.start_time);
+        candidates.retain(|&id| {
+            versions::get_wire_version(log, transport, own_id, id).is_some_and(|version| version < WIRE_VERSION)
+                || (is_admin && get_start_time(&id).is_none_or(|time| time.elapsed() >= PROBE_LIFETIME))
+        });
+        candidates.sort_by_key(get_start_time);
+        device_ids.extend(candidates.into_iter().take(MAX_SAMPLED_DEVICE_COUNT));
+        device_ids
+    }
+
+    async fn publish_status(&self) -> Arc<FleetStatus> {
+        let (control, _guard) = (&self.0.control, self.0.publication_lock.lock().await);
+        let mut status = FleetStatus { outdated_devices: self.list_outdated_devices(), ..FleetStatus::default() };
+        // To an isolated device, every other one seems to have failed.
+        if self.is_admin() && control.get_state() == NodeState::Ready {
+            let probes = self.copy_current_probes();
+            status.capacity = Some(capacity::compute_capacity(control, &probes).await);
+        }
+        let status = Arc::new(status);
+        self.0.status.send_replace((Instant::now(), status.clone()));
+        status
+    }
+
+    fn copy_current_probes(&self) -> ProbeTable {
+        let (group, mut probes) = (self.0.control.get_group_view(), self.0.probes.lock());
+        probes.retain(|&device_id, _| group.is_current(device_id));
+        probes.clone()
+    }
+}

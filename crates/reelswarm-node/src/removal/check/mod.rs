@@ -1,0 +1,290 @@
+//! Checks that the group can still fetch and read every file without the devices that are about to be removed.
+//!
+//! Only answers to this check count. The log also lists holders that have died, and a partition looks healthy at first.
+
+mod held_files;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{FileState, Log, Payload, RemovalTarget};
+use tokio::time::timeout;
+
+use self::held_files::{HeldFiles, list_held_files};
+use crate::control::Control;
+use crate::error::NodeError;
+use crate::fleet::{NamedDevice, list_admin_devices, name_devices};
+use crate::replica::NodeState;
+use crate::retention::RecoverySearch;
+use crate::rpc::{ping_device, ping_devices, visit_with_log};
+use crate::sharing::KeySurvey;
+use crate::text::abbreviate_id;
+use crate::transport::WeakTransport;
+
+/// Files and members that an error names.
+const MAX_NAMED_COUNT: usize = 10;
+/// The withdrawal of a refused removal continues in the background after this time.
+const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_secs(2);
+/// How long an isolated device that reaches another one may take to become ready.
+const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(10);
+
+/// The witnesses, on which a removal relies, or else the reason to refuse it.
+type CheckResult = Result<BTreeSet<DeviceId>, String>;
+
+impl Control {
+    /// Fails unless, for each file that `removed_ids` hold or can read, another device confirms a copy and another
+    /// holder of its key answers. Takes about two minutes at most, if 2,000 devices sleep.
+    pub(crate) async fn check_removal(
+        &self,
+        targets: &[RemovalTarget],
+        removed_ids: &BTreeSet<DeviceId>,
+    ) -> Result<(), NodeError> {
+        let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
+        // A peer that answers can be as stale as this device, and the checks cover only the files of the index.
+        let is_ready = self.get_state() == NodeState::Ready
+            || (probe_group(self).await && timeout(MAX_CATCH_UP_WAIT, self.wait_until_ready()).await.is_ok());
+        let (is_connected, pending_ids, held_files) = tokio::join!(
+            async { is_ready && probe_group(self).await },
+            self.announce_removal(removed_ids, informed_ids.clone(), false),
+            list_held_files(self, removed_ids)
+        );
+        let mut excluded_ids = removed_ids | &pending_ids;
+        let mut problems = Vec::from_iter((!is_connected).then(|| {
+            "too few devices answer, so this device cannot tell which files the removal would lose; connect it to the \
+             group and try again"
+                .to_owned()
+        }));
+        let HeldFiles { file_ids, silent_ids } = held_files.unwrap_or_else(|problem| {
+            problems.push(problem);
+            HeldFiles::default()
+        });
+        while problems.is_empty() {
+            let (copies, keys, retracted_keys) = tokio::join!(
+                check_copies(self, &file_ids, &excluded_ids),
+                check_keys(self, removed_ids, &excluded_ids),
+                check_retracted_keys(self, removed_ids, &excluded_ids)
+            );
+            let has_remote_witness =
+                [&copies, &keys, &retracted_keys].into_iter().flatten().flatten().any(|&id| id != self.device_id());
+            let mut witness_ids = BTreeSet::new();
+            for result in [copies, keys, retracted_keys, check_siblings(self, removed_ids, &excluded_ids)] {
+                match result {
+                    Ok(device_ids) => witness_ids.extend(device_ids),
+                    Err(problem) => problems.push(problem),
+                }
+            }
+            let mut receiver_ids = witness_ids.clone();
+            if problems.is_empty() && has_remote_witness && !silent_ids.is_empty() {
+                match check_admin_majority(self, removed_ids).await {
+                    Ok(admin_ids) => receiver_ids.extend(admin_ids),
+                    // An earlier release sends no inventory.
+                    Err(_) if do_all_answer(self, &silent_ids).await => {}
+                    Err(problem) => problems.push(problem),
+                }
+            }
+            if problems.is_empty() {
+                informed_ids.extend(&receiver_ids);
+                excluded_ids.extend(self.announce_removal(removed_ids, receiver_ids, false).await);
+                let replica = self.lock_replica();
+                excluded_ids.extend(witness_ids.iter().filter(|&&id| !replica.log().is_current(id)));
+                let mut covered_ids = targets.iter().flat_map(|&target| replica.log().list_covered_devices(target));
+                if covered_ids.any(|id| !removed_ids.contains(&id) && !replica.log().has_valid_removal(id)) {
+                    problems
+                        .push("the member has a device that the checks did not cover; run the command again".into());
+                } else if witness_ids.is_disjoint(&excluded_ids) {
+                    return Ok(());
+                }
+            }
+        }
+        if is_connected {
+            problems.extend(describe_other_removals(self, &(&excluded_ids - removed_ids)));
+        }
+        let (control, target_ids) = (self.clone(), removed_ids.clone());
+        let withdrawal = tokio::spawn(async move { control.announce_removal(&target_ids, informed_ids, true).await });
+        drop(timeout(MAX_WITHDRAWAL_WAIT, withdrawal).await);
+        Err(NodeError::refusal(format!(
+            "{}. For a device that is stolen or gone for good, pass --force",
+            problems.join(". Also, ")
+        )))
+    }
+}
+
+pub(crate) fn is_kept(state: FileState) -> bool {
+    state == FileState::Live || state.is_restorable()
+}
+
+/// Returns whether any other current device answers.
+async fn probe_group(control: &Control) -> bool {
+    let device_ids = control.lock_replica().log().iter_current_device_ids().collect();
+    !ping_devices(control, device_ids, |_, answering_ids| answering_ids.is_empty()).await.is_empty()
+}
+
+async fn do_all_answer(control: &Control, device_ids: &[DeviceId]) -> bool {
+    ping_devices(control, device_ids.iter().copied().collect(), |_, _| true).await.len() == device_ids.len()
+}
+
+/// Fails unless a majority of the admins' devices answers. A silent target may be running beyond a partition, where
+/// another admin relies on it to remove this removal's witnesses. Only one side has a majority. The targets
+/// count among the admins, so that both sides count in the same set. If all the admins' devices that stay answer, none
+/// of them is on the other side, so a dead founder can be removed by the only other admin.
+async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
+    let (admin_ids, own_id) = (BTreeSet::from_iter(list_admin_devices(control)), control.device_id());
+    // It decides a tie, and is the founder's device while that is current.
+    let senior_id = {
+        let replica = control.lock_replica();
+        admin_ids.iter().copied().min_by_key(|&id| !is_founding_device(replica.log(), id))
+    };
+    let is_majority = |answering_ids: &BTreeSet<DeviceId>| {
+        let has_senior = senior_id.is_some_and(|id| id == own_id || answering_ids.contains(&id));
+        let has_all_remaining = admin_ids.difference(removed_ids).all(|id| *id == own_id || answering_ids.contains(id));
+        has_all_remaining || 2 * (answering_ids.len() + 1) + usize::from(has_senior) > admin_ids.len()
+    };
+    let answering_ids = ping_devices(control, admin_ids.clone(), |_, answering_ids| !is_majority(answering_ids)).await;
+    if is_majority(&answering_ids) {
+        return Ok(answering_ids);
+    }
+    let replica = control.lock_replica();
+    let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id && !removed_ids.contains(&id));
+    let devices = Vec::from_iter(silent_ids.map(|&id| NamedDevice::new(replica.log(), id)));
+    Err(format!(
+        "a device to be removed does not answer, and an admin beyond a network partition may be removing the other \
+         holders of its files; start that device, or more of these devices of admins: {}",
+        name_devices(devices.iter())
+    ))
+}
+
+/// Only that device has invited itself.
+fn is_founding_device(log: &Log, device_id: DeviceId) -> bool {
+    let mut payloads = log.list_admission_chain(device_id).into_iter().filter_map(|entry| entry.decode_payload());
+    payloads.any(|payload| {
+        matches!(payload, Payload::Admit(admit) if [admit.request.device_id, admit.request.inviter] == [device_id; 2])
+    })
+}
+
+fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -> Option<String> {
+    let replica = control.lock_replica();
+    let current_ids = device_ids.iter().filter(|&&id| replica.log().is_current(id));
+    let devices = Vec::from_iter(current_ids.map(|&id| NamedDevice::new(replica.log(), id)));
+    (!devices.is_empty())
+        .then(|| format!("another admin is removing {}; try again when that has ended", name_devices(devices.iter())))
+}
+
+/// Fails if another admin is removing all the devices that a member would keep.
+fn check_siblings(
+    control: &Control,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> CheckResult {
+    let (replica, mut witness_ids) = (control.lock_replica(), BTreeSet::new());
+    let log = replica.log();
+    for member_id in BTreeSet::from_iter(removed_ids.iter().filter_map(|&id| log.get_member_id(id))) {
+        let sibling_ids = &log.list_covered_devices(RemovalTarget::Member(member_id)) - removed_ids;
+        let remaining_ids = sibling_ids.difference(excluded_ids).filter(|&&id| log.is_current(id));
+        match remaining_ids.min_by_key(|&&id| replica.synchronizer().get_presence(id)) {
+            None if !sibling_ids.is_disjoint(excluded_ids) => {
+                let name = log.get_member_name(member_id).unwrap_or_default();
+                return Err(format!("member {name:?} would have no device left"));
+            }
+            witness_id => witness_ids.extend(witness_id),
+        }
+    }
+    Ok(witness_ids)
+}
+
+/// Fails unless a device outside `excluded_ids` confirms a copy of each of `file_ids`.
+async fn check_copies(control: &Control, file_ids: &[FileId], excluded_ids: &BTreeSet<DeviceId>) -> CheckResult {
+    let survey = control.survey_copies(file_ids.to_vec(), excluded_ids, 1).await;
+    let file_ids = survey.unconfirmed_ids;
+    if file_ids.is_empty() {
+        return Ok(survey.holders);
+    }
+
+    let mut member_names = BTreeSet::new();
+    visit_with_log(control, &file_ids, |log, file_id| {
+        let pinners = log.list_pinners(file_id).into_iter().filter(|id| !excluded_ids.contains(id));
+        member_names.extend(pinners.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
+    })
+    .await;
+    let alternative = match member_names.len() {
+        0 => String::new(),
+        count => format!(", or start the other holders, which belong to {}", join_names(member_names, count)),
+    };
+    Err(format!(
+        "the removal would lose every copy of {} that a device confirms now; first run `reelswarm drain` on the devices \
+         to be removed or `reelswarm seed FILE` on another device{alternative}",
+        name_files(control.lock_replica().log(), &file_ids)
+    ))
+}
+
+/// Fails unless a device outside `excluded_ids` answers for each key that `removed_ids` can derive.
+async fn check_keys(
+    control: &Control,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> CheckResult {
+    let survey = KeySurvey::for_states(control, is_kept).await;
+    let survey = find_lost_keys(control, survey, removed_ids, excluded_ids).await;
+    let file_ids: Vec<_> = survey.groups.into_iter().flat_map(|group| group.file_ids).collect();
+    file_ids.is_empty().then_some(survey.reachable_ids).ok_or_else(|| {
+        format!(
+            "the removal would leave no device that answers and can derive the key of {}; first start a device \
+             of another member that could fetch it, have the sharer run `reelswarm reshare FILE`, or give the member a \
+             device that stays (`reelswarm invite --device` on one of its devices) and remove the others with --device",
+            name_files(control.lock_replica().log(), &file_ids)
+        )
+    })
+}
+
+/// As [`check_keys`], for retracted files. Only their holders have their wraps, and the search asks every device. It is
+/// therefore skipped if a remaining device answers for each epoch key that `removed_ids` can derive.
+async fn check_retracted_keys(
+    control: &Control,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> CheckResult {
+    if find_lost_keys(control, KeySurvey::for_epochs(control), removed_ids, excluded_ids).await.groups.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let transport = control.0.transport.get().and_then(WeakTransport::upgrade).ok_or("the daemon is not connected")?;
+    let files = RecoverySearch::new(control.clone(), transport, false).list_file_entries().await;
+    let survey = KeySurvey::for_entries(control, &files).await;
+    let survey = find_lost_keys(control, survey, removed_ids, excluded_ids).await;
+    let file_ids: Vec<_> = survey.groups.into_iter().flat_map(|group| group.file_ids).collect();
+    file_ids.is_empty().then_some(survey.reachable_ids).ok_or_else(|| {
+        format!(
+            "the removal would leave no device that answers and can derive the key of {}; first start a device of \
+             another member that could fetch it, or wait until its grace period has ended",
+            name_files(control.lock_replica().log(), &file_ids)
+        )
+    })
+}
+
+/// Keeps the groups of `survey` whose keys `removed_ids` can derive, and no answering device outside `excluded_ids` can.
+async fn find_lost_keys(
+    control: &Control,
+    mut survey: KeySurvey,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> KeySurvey {
+    survey.groups.retain(|group| removed_ids.iter().any(|id| survey.index.find_member(&group.holders, *id).is_some()));
+    survey.probe_holders(control, 1, excluded_ids, ping_device).await;
+    survey.groups.retain(|group| group.reachable_members.is_empty());
+    survey
+}
+
+fn name_files(log: &Log, file_ids: &[FileId]) -> String {
+    let name_file = |&file_id: &FileId| match log.get_file(file_id) {
+        Some(file) => format!("{:?} ({})", file.description.name, abbreviate_id(file_id)),
+        None => format!("the recoverable file {}", abbreviate_id(file_id)),
+    };
+    join_names(file_ids.iter().map(name_file), file_ids.len())
+}
+
+pub(crate) fn join_names(names: impl IntoIterator<Item = String>, name_count: usize) -> String {
+    let text = Vec::from_iter(names.into_iter().take(MAX_NAMED_COUNT)).join(", ");
+    match name_count.saturating_sub(MAX_NAMED_COUNT) {
+        0 => text,
+        omitted_count => format!("{text} and {omitted_count} more"),
+    }
+}

@@ -1,0 +1,56 @@
+//! Passes changes of the log to subscriptions and to the audit record.
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::{EntryKind, LogChange};
+use tokio::sync::broadcast;
+
+use crate::audit::AuditLog;
+use crate::control::Control;
+
+/// A receiver that falls further behind gets an error, and scans the index instead.
+pub(crate) const INDEX_EVENT_CAPACITY: usize = 1024;
+
+/// A change that may affect which files are fetchable.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum IndexEvent {
+    /// An `Offer`, `Share` or `Grant` has arrived, possibly inside a `Preserve`.
+    File(FileId),
+    /// A key epoch has arrived.
+    Epoch,
+    /// A `Retract` or an `Abandon` has arrived.
+    Retraction,
+    /// Any file may have changed.
+    Unspecified,
+}
+
+impl Control {
+    pub(crate) fn subscribe_index_events(&self) -> broadcast::Receiver<IndexEvent> {
+        self.0.index_events.subscribe()
+    }
+
+    pub(crate) fn audit_log(&self) -> &AuditLog {
+        &self.0.audit_log
+    }
+
+    pub(crate) fn publish_log_changes(&self, changes: Vec<LogChange>) {
+        // Sending fails if there is no subscription.
+        let send_event = |event| _ = self.0.index_events.send(event);
+        for entry in changes.iter().flat_map(|change| &change.added) {
+            match (entry.kind(), entry.file_id()) {
+                (EntryKind::Offer | EntryKind::Share | EntryKind::Grant, Some(id)) => send_event(IndexEvent::File(id)),
+                (EntryKind::Admit | EntryKind::Rekey, _) => send_event(IndexEvent::Epoch),
+                (EntryKind::Retract | EntryKind::Abandon, _) => send_event(IndexEvent::Retraction),
+                _ => {}
+            }
+        }
+        let has_preservation =
+            |change: &&LogChange| change.added.iter().any(|entry| entry.kind() == EntryKind::Preserve);
+        for change in changes.iter().filter(has_preservation) {
+            change.changed_files.iter().for_each(|&file_id| send_event(IndexEvent::File(file_id)));
+        }
+        if changes.iter().any(|change| change.is_validity_changed) {
+            send_event(IndexEvent::Unspecified);
+        }
+        self.0.audit_log.record_log_changes(changes);
+    }
+}

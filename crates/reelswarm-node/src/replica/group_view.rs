@@ -1,0 +1,76 @@
+//! What the data path reads of the log. It never waits for the replica's lock, which a query or a bulk load can hold.
+
+use std::collections::BTreeMap;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{DeviceInfo, Log};
+use reelswarm_proto::replica::Replica;
+use reelswarm_proto::sync::Presence;
+
+/// An immutable snapshot of the current devices, with their sites and addresses.
+pub struct GroupView {
+    /// The log's `device_version`.
+    pub(crate) version: u64,
+    own_id: DeviceId,
+    /// From the configuration. The log lags behind it until the first reconciliation.
+    own_site: String,
+    devices: BTreeMap<DeviceId, Option<DeviceInfo>>,
+}
+
+impl GroupView {
+    pub(crate) fn new(log: &Log, own_id: DeviceId, own_site: &str) -> Self {
+        let devices = log.iter_current_device_ids().map(|id| (id, log.get_device_info(id).cloned())).collect();
+        Self { version: log.device_version(), own_id, own_site: own_site.to_owned(), devices }
+    }
+
+    pub fn own_site(&self) -> &str {
+        &self.own_site
+    }
+
+    pub fn is_current(&self, device_id: DeviceId) -> bool {
+        self.devices.contains_key(&device_id)
+    }
+
+    pub fn get_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
+        self.devices.get(&device_id)?.as_ref()
+    }
+
+    pub fn get_site(&self, device_id: DeviceId) -> Option<&str> {
+        if device_id == self.own_id { Some(&self.own_site) } else { Some(&self.get_device_info(device_id)?.site) }
+    }
+
+    pub fn is_same_site(&self, device_id: DeviceId) -> bool {
+        self.get_site(device_id) == Some(self.own_site())
+    }
+
+    /// Returns the devices that have published their site, sorted.
+    pub fn list_site_devices(&self) -> BTreeMap<String, Vec<DeviceId>> {
+        let mut devices_by_site = BTreeMap::<&str, Vec<DeviceId>>::new();
+        for (&device_id, info) in &self.devices {
+            if let Some(info) = info {
+                devices_by_site.entry(&info.site).or_default().push(device_id);
+            }
+        }
+        devices_by_site.into_iter().map(|(site, devices)| (site.to_owned(), devices)).collect()
+    }
+}
+
+/// A snapshot of one file's holders, and of whether this device may serve it.
+pub struct FileAvailability {
+    pub file_id: FileId,
+    pub may_serve: bool,
+    /// The current devices that seed or pin the file, and whether each has answered recently.
+    pub holders: Vec<(DeviceId, bool)>,
+}
+
+impl FileAvailability {
+    pub fn new(replica: &Replica, file_id: FileId) -> Self {
+        let (log, sharer_id) = (replica.log(), file_id.device());
+        let mut holder_ids = Vec::from_iter(log.list_holders(file_id).into_iter().map(|(device_id, _)| device_id));
+        // A `Share` can arrive before the holdings of its device.
+        holder_ids.extend((holder_ids.is_empty() && log.is_current(sharer_id)).then_some(sharer_id));
+        let is_reachable = |device_id| replica.synchronizer().get_presence(device_id) == Presence::Reachable;
+        let holders = holder_ids.into_iter().map(|device_id| (device_id, is_reachable(device_id))).collect();
+        Self { file_id, may_serve: replica.may_serve(file_id), holders }
+    }
+}

@@ -1,0 +1,254 @@
+//! Repairs and hands over the pins of retracted files: a holder uploads its copy, with the entries and the remaining time.
+//!
+//! Invariant: a pin ends only after two other machines have read their copies and recorded their pins. A device that is
+//! releasing its pin does not confirm it, so two that do so together cannot count each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash, hash_piece};
+use reelswarm_log::{FileRef, MAX_COPY_COUNT, MIN_COPY_COUNT};
+use reelswarm_proto::replica::{
+    Command, RecoverableFile, RetainedFile, RetainedPinAction, RetainedPinTask, SpacePurpose,
+};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep};
+
+use super::loss_reports::LossReporter;
+use super::{HeldFile, Request, is_retracted_file, send_request};
+use crate::blocking::run_blocking;
+use crate::control::Control;
+use crate::error::NodeError;
+use crate::replica::NodeState;
+use crate::rpc::{receive_batch, run_commit, run_step, send_pieces};
+use crate::transport::{Transport, UploadStream};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The pause after a failure doubles up to this value.
+const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
+/// The devices that one attempt dials besides the known holders. The next attempt draws others.
+const MAX_CANDIDATE_COUNT: usize = 16;
+
+/// The uploads that this device receives at once. A further sender tries another device.
+static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
+/// Held from the derivation of a task until its result is recorded.
+static REPLICATION_LOCK: Mutex<()> = Mutex::const_new(());
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Pin(RetainedPinAction, FileId),
+    ForgottenPin(FileRef),
+}
+
+/// Moves one file at a time on one connection, so that live files get most of the bandwidth.
+pub(crate) async fn run_retained_pin_replication(control: Control, transport: Transport) {
+    let (mut retry_delay, mut retry_time) = (POLL_INTERVAL, Instant::now());
+    let (mut failed_tasks, mut reported_losses) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if control.get_state() != NodeState::Ready || control.is_removed() {
+            continue;
+        }
+        let pin_tasks = control.lock_replica().list_retained_pin_tasks();
+        let forgotten_pins = BTreeMap::from_iter(control.lock_replica().list_forgotten_pins());
+        let mut tasks = BTreeSet::from_iter(pin_tasks.into_iter().map(|task| Task::Pin(task.action, task.file_id)));
+        tasks.extend(forgotten_pins.keys().copied().map(Task::ForgottenPin));
+        reported_losses.retain(|task| tasks.contains(task));
+        failed_tasks.retain(|task| tasks.contains(task));
+        if failed_tasks.is_empty() {
+            (retry_delay, retry_time) = (POLL_INTERVAL, Instant::now());
+        } else if Instant::now() >= retry_time {
+            failed_tasks.clear();
+            (retry_delay, retry_time) = (MAX_RETRY_DELAY.min(2 * retry_delay), Instant::now() + retry_delay);
+        }
+        let mut reporter = LossReporter::new(&control, &transport);
+        for task in &(&tasks - &failed_tasks) - &reported_losses {
+            let result = match task {
+                Task::Pin(
+                    RetainedPinAction::RecordHolders | RetainedPinAction::Repair | RetainedPinAction::Handover,
+                    file_id,
+                ) => replicate_pin(&control, &transport, file_id, None).await,
+                Task::Pin(RetainedPinAction::ReportLoss, file_id) => {
+                    reporter.report_lost_copy(file_id).await.map(|()| _ = reported_losses.insert(task))
+                }
+                Task::Pin(RetainedPinAction::ReleaseInaccessible, file_id) => {
+                    reporter.release_inaccessible_pin(file_id).await
+                }
+                Task::ForgottenPin(file_ref) => {
+                    reporter.report_forgotten_pin(file_ref, &forgotten_pins[&file_ref]).await
+                }
+            };
+            if let Err(error) = result {
+                tracing::debug!(?task, %error, "cannot place a copy of a retracted file");
+                failed_tasks.insert(task);
+                if let Task::Pin(RetainedPinAction::Handover, file_id) = task {
+                    control.lock_replica().record_blocked_handover(file_id);
+                }
+            }
+        }
+    }
+}
+
+/// Answers a [`Request::ReportLoss`] of `lost_holder`.
+pub(crate) async fn replace_lost_copy(
+    control: &Control,
+    transport: &Transport,
+    file_ref: FileRef,
+    lost_holder: DeviceId,
+) -> Result<(), NodeError> {
+    let file_id = control.lock_replica().find_retained_copy(file_ref);
+    let file_id =
+        file_id.ok_or_else(|| NodeError::other("this device has no copy of that file in its grace period"))?;
+    let copy = control.lock_replica().get_local_copy(file_id);
+    if !copy.is_some_and(|copy| copy.is_pinned && copy.is_complete) {
+        return Err(NodeError::other(format!("this device has no complete pin of {file_id} in its grace period")));
+    }
+    replicate_pin(control, transport, file_id, Some(lost_holder)).await
+}
+
+/// Runs the task that `file_id` has now, if any.
+async fn replicate_pin(
+    control: &Control,
+    transport: &Transport,
+    file_id: FileId,
+    lost_holder: Option<DeviceId>,
+) -> Result<(), NodeError> {
+    let _guard = REPLICATION_LOCK.lock().await;
+    let task = control.lock_replica().get_retained_pin_task(file_id, lost_holder);
+    let Some(RetainedPinTask { holders: known_holders, action, .. }) = task else { return Ok(()) };
+    if action == RetainedPinAction::RecordHolders {
+        let command = Command::RecordRetainingHolders { file_id, holders: known_holders, should_release: false };
+        return control.run_command(command).await.map(drop);
+    }
+    let (own_id, is_handover) = (control.device_id(), action == RetainedPinAction::Handover);
+    let mut holders = Vec::from_iter((!is_handover).then_some(own_id));
+    let mut candidates = list_candidates(control, &known_holders).into_iter();
+    while holders.len() < usize::from(MIN_COPY_COUNT) {
+        if is_handover && !control.lock_replica().is_releasing_retained_pin(file_id) {
+            return Err(NodeError::other("the pin no longer has to end"));
+        }
+        let candidate = candidates.next().ok_or_else(|| NodeError::other("too few machines accept the copy"))?;
+        let next_holders = [&holders[..], &[candidate]].concat();
+        // A drained machine may be retired, so a daemon on it is no successor.
+        let device_ids = if is_handover { [&next_holders[..], &[own_id]].concat() } else { next_holders.clone() };
+        if control.lock_replica().count_machines(&device_ids) == device_ids.len() {
+            // Until a second successor exists, the first one has to repair the file if this device dies.
+            let listed_holders = if holders.is_empty() { vec![own_id, candidate] } else { next_holders.clone() };
+            match upload_copy(control, transport, candidate, file_id, &listed_holders, true).await {
+                Ok(()) => holders = next_holders,
+                Err(error) => tracing::debug!(%file_id, %candidate, %error, "a device takes no retracted file"),
+            }
+        }
+    }
+    if is_handover {
+        // The second upload may have taken hours, and the first holder does not know of it yet.
+        upload_copy(control, transport, holders[0], file_id, &holders, false).await?;
+    }
+    holders.retain(|&holder| holder != own_id);
+    control
+        .run_command(Command::RecordRetainingHolders { file_id, holders, should_release: is_handover })
+        .await
+        .map(drop)
+}
+
+/// Returns `holders`, then storage devices, then the devices that are most likely to answer.
+fn list_candidates(control: &Control, holders: &[DeviceId]) -> Vec<DeviceId> {
+    let replica = control.lock_replica();
+    let (log, own_id) = (replica.log(), control.device_id());
+    let mut device_ids = Vec::from_iter(log.iter_current_device_ids().filter(|&device_id| device_id != own_id));
+    device_ids.shuffle(&mut rand::rng());
+    device_ids.sort_by_cached_key(|&id| {
+        let is_storage = log.get_device_info(id).is_some_and(|info| info.is_storage);
+        let is_sibling = log.get_member_id(id) == log.get_member_id(own_id);
+        (!holders.contains(&id), !is_storage, replica.synchronizer().get_presence(id), is_sibling)
+    });
+    let is_storage = |id: &&DeviceId| log.get_device_info(**id).is_some_and(|info| info.is_storage);
+    device_ids.truncate(holders.len() + device_ids.iter().filter(is_storage).count() + MAX_CANDIDATE_COUNT);
+    device_ids
+}
+
+/// Returns once `receiver` has a durable pin of `file_id`.
+async fn upload_copy(
+    control: &Control,
+    transport: &Transport,
+    receiver: DeviceId,
+    file_id: FileId,
+    holders: &[DeviceId],
+    should_reread: bool,
+) -> Result<(), NodeError> {
+    let copy = control.lock_replica().get_local_copy(file_id).filter(|copy| copy.is_complete);
+    let (file, copy) = (HeldFile::load(control, file_id).zip(copy))
+        .ok_or_else(|| NodeError::other(format!("this device has no complete copy of {file_id}")))?;
+    let request = Request::Pin { holders: holders.to_vec(), should_reread };
+    let mut stream = send_request(transport, receiver, request).await?;
+    file.write_to(&mut stream).await?;
+    let first_index = run_step(stream.read_message()).await?;
+    send_pieces(control, &mut stream, file_id, first_index).await?;
+    run_commit(copy.size_bytes, stream.read_message()).await
+}
+
+/// Answers a [`Request::Pin`].
+pub(crate) async fn receive_copy(
+    control: &Control,
+    mut stream: UploadStream,
+    holders: Vec<DeviceId>,
+    should_reread: bool,
+) -> Result<(), NodeError> {
+    let refuse_request = || NodeError::other("this device takes no pin of that file");
+    let _permit = UPLOAD_PERMITS.try_acquire().map_err(NodeError::other)?;
+    let HeldFile { remaining_grace_period, entries } =
+        HeldFile::read_from(&mut stream).await?.ok_or_else(refuse_request)?;
+    let (group_id, start_time) = (control.lock_replica().log().group_id(), Instant::now());
+    let entries = run_blocking(move || entries.verify(group_id).map_err(NodeError::other)).await?;
+    let RecoverableFile { file_id, size_bytes, manifest_root, .. } =
+        RecoverableFile::from_entries(&entries, remaining_grace_period).ok_or_else(refuse_request)?;
+    let check_request = || {
+        let replica = control.lock_replica();
+        let is_accepted = replica.accepts_pins()
+            && !replica.is_releasing_retained_pin(file_id)
+            && holders.len() <= MAX_COPY_COUNT.into()
+            && is_retracted_file(replica.log(), file_id, &entries)
+            && replica.log().is_validly_retracted(file_id)
+            && replica.get_local_copy(file_id).is_none_or(|copy| copy.size_bytes == size_bytes);
+        is_accepted.then_some(()).ok_or_else(refuse_request)
+    };
+    check_request()?;
+
+    let (store, layout) = (control.store().clone(), PieceLayout::new(size_bytes).map_err(NodeError::other)?);
+    let _lease = control.reserve_space(file_id, size_bytes, SpacePurpose::Store).await?;
+    let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
+    let first_index = (0..layout.piece_count()).take_while(|&index| copy.has_piece(index)).count() as u32;
+    run_step(stream.write_message(first_index)).await?;
+    let mut next_index = first_index;
+    while next_index < layout.piece_count() {
+        let pieces = receive_batch(&mut stream, layout, next_index).await?;
+        let (indexes, copy) = (next_index.., copy.clone());
+        next_index += pieces.len() as u32;
+        run_blocking(move || {
+            pieces.into_iter().zip(indexes).try_for_each(|((signature, ciphertext), index)| {
+                let signed_hash = SignedHash { hash: hash_piece(&ciphertext), signature };
+                signed_hash.verify(file_id, layout, index).map_err(NodeError::other)?;
+                Ok::<_, NodeError>(copy.write_piece(index, &ciphertext, signed_hash)?)
+            })
+        })
+        .await?;
+    }
+    if !copy.is_committed() {
+        run_blocking(move || copy.commit(manifest_root)).await?;
+    }
+    let is_intact = if should_reread || first_index < layout.piece_count() {
+        control.reread_copy(file_id).await
+    } else {
+        control.check_held_copies(vec![file_id]).await? == [true]
+    };
+    if !is_intact {
+        return Err(NodeError::other(format!("the stored copy of {file_id} is damaged")));
+    }
+    check_request()?;
+    // Otherwise each upload would extend the grace period by its duration.
+    let remaining_grace_period = remaining_grace_period.saturating_sub(start_time.elapsed());
+    let file = RetainedFile { file_id, entries, remaining_grace_period, holders };
+    control.run_command(Command::PinRetainedFile(file)).await?;
+    run_step(stream.write_message(())).await
+}

@@ -1,0 +1,243 @@
+//! Finds the retracted files that this device and the others keep, with their keys and their holders.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use reelswarm_crypto::{DeviceId, FileId, FileKey};
+use reelswarm_log::{EntryKind, VerifiedEntry};
+use reelswarm_proto::replica;
+use tokio::time::timeout;
+
+use super::views::RecoverableFile;
+use super::{HeldFile, Request, is_retracted_file, send_request};
+use crate::blocking::run_blocking;
+use crate::catalog::{CandidateKind, is_candidate, select_candidate};
+use crate::control::Control;
+use crate::error::{ErrorKind, NodeError};
+use crate::fleet::{NamedDevice, name_devices};
+use crate::rpc::{Survey, run_survey};
+use crate::transport::Transport;
+
+/// For one device's whole answer, which has tens of thousands of files on a storage device. The part that has arrived counts.
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+const RECOVERABLE_FILES: CandidateKind =
+    CandidateKind { noun: "recoverable file", list_command: "recover", error_kind: ErrorKind::UnknownFile };
+
+/// What is needed to decrypt one retracted file.
+pub(crate) struct Recovery {
+    pub file: replica::RecoverableFile,
+    pub file_key: FileKey,
+    pub share: Option<VerifiedEntry>,
+    /// The other devices that have a copy, in the order of their answers.
+    pub holders: Vec<DeviceId>,
+}
+
+/// The answers of one or more holders about one file.
+pub(crate) struct Finding {
+    pub(crate) file: replica::RecoverableFile,
+    file_key: Option<FileKey>,
+    entries: Vec<VerifiedEntry>,
+    holders: Vec<DeviceId>,
+    is_unconfirmed: bool,
+}
+
+impl Finding {
+    /// Returns `None` unless the local log agrees that the file is retracted.
+    fn new(control: &Control, holder: DeviceId, entries: &[VerifiedEntry], grace_period: Duration) -> Option<Self> {
+        let file = replica::RecoverableFile::from_entries(entries, grace_period)?;
+        let replica = control.lock_replica();
+        is_retracted_file(replica.log(), file.file_id, entries).then(|| Self {
+            file_key: replica.recover_file_key(entries),
+            entries: entries.to_vec(),
+            holders: vec![holder],
+            is_unconfirmed: replica.log().is_recovery_unconfirmed(file.file_id),
+            file,
+        })
+    }
+}
+
+pub(crate) struct RecoverySearch {
+    control: Control,
+    transport: Transport,
+    /// Whether only this device's own copies count.
+    is_local: bool,
+    selector: Option<String>,
+    findings: BTreeMap<FileId, Finding>,
+    /// The devices without a complete answer, which may keep further files.
+    silent_ids: Vec<DeviceId>,
+}
+
+impl RecoverySearch {
+    pub fn new(control: Control, transport: Transport, is_local: bool) -> Self {
+        Self { control, transport, is_local, selector: None, findings: BTreeMap::new(), silent_ids: Vec::new() }
+    }
+
+    /// Returns the files that this device keeps, and those of other devices for which it has the key. The text is
+    /// a warning that the list may be incomplete.
+    pub async fn list_files(mut self) -> (Vec<RecoverableFile>, Option<String>) {
+        self.ask_devices().await;
+        let (own_id, warning) = (self.control.device_id(), self.describe_silence());
+        let files =
+            self.findings.into_values().filter_map(|Finding { file, file_key, holders, is_unconfirmed, .. }| {
+                let is_local = holders.contains(&own_id);
+                (is_local || file_key.is_some()).then_some(RecoverableFile {
+                    file_id: file.file_id,
+                    name: file.name,
+                    size_bytes: file.size_bytes,
+                    remaining_seconds: file.remaining_grace_period.as_secs(),
+                    is_local,
+                    is_unconfirmed,
+                })
+            });
+        (files.collect(), warning)
+    }
+
+    /// Returns the `Share` and `Grant` entries of each file that this device keeps, or that another one pins.
+    pub async fn list_file_entries(mut self) -> Vec<(FileId, Vec<VerifiedEntry>)> {
+        self.ask_devices().await;
+        self.findings.into_iter().map(|(file_id, finding)| (file_id, finding.entries)).collect()
+    }
+
+    fn describe_silence(&self) -> Option<String> {
+        let replica = self.control.lock_replica();
+        let mut devices = Vec::from_iter(self.silent_ids.iter().map(|&id| NamedDevice::new(replica.log(), id)));
+        devices.sort();
+        (!devices.is_empty()).then(|| {
+            format!("devices that did not answer may keep further retracted files: {}", name_devices(devices.iter()))
+        })
+    }
+
+    /// Finds the file with the ID, the name or the ID prefix `selector`.
+    pub async fn find_file(mut self, selector: &str) -> Result<Recovery, NodeError> {
+        self.selector = Some(selector.to_owned());
+        self.ask_devices().await;
+        let file_id = match selector.parse() {
+            Ok(file_id) if self.findings.contains_key(&file_id) => file_id,
+            _ => self.resolve_selector(selector)?,
+        };
+        let Finding { file, file_key, entries, mut holders, .. } =
+            self.findings.remove(&file_id).expect("`file_id` is a key of `findings`");
+        let file_key = file_key.ok_or_else(|| {
+            let message = format!(
+                "this device has no key for {:?}; run `reelswarm recover` on a device that could fetch it before its \
+                 retraction",
+                file.name
+            );
+            NodeError::new(ErrorKind::NotPermitted, message)
+        })?;
+        holders.retain(|&holder| holder != self.control.device_id());
+        let share = entries.into_iter().find(|entry| entry.kind() == EntryKind::Share);
+        Ok(Recovery { file, file_key, share, holders })
+    }
+
+    fn resolve_selector(&self, selector: &str) -> Result<FileId, NodeError> {
+        if self.findings.values().any(|finding| finding.is_unconfirmed) {
+            let message = format!(
+                "{selector:?} matches a file that a removed device has shared or retracted, and that entry is \
+                 unconfirmed; use a full ID, which `reelswarm --json recover` shows"
+            );
+            return Err(NodeError::new(ErrorKind::UnknownFile, message));
+        }
+        if let Some(silence) = self.describe_silence() {
+            let files = self
+                .findings
+                .values()
+                .map(|Finding { file, .. }| format!("{} ({:?}, {} bytes)", file.file_id, file.name, file.size_bytes));
+            let message = match &Vec::from_iter(files)[..] {
+                [] => format!("no recoverable file matches {selector:?} so far, but {silence}; try again later"),
+                files => {
+                    format!("{selector:?} may be ambiguous, because {silence}; use a full ID: {}", files.join(", "))
+                }
+            };
+            return Err(NodeError::new(ErrorKind::UnknownFile, message));
+        }
+        let candidates = self.findings.iter().map(|(&file_id, finding)| (file_id, Some(finding.file.name.as_str())));
+        select_candidate(candidates, selector, &RECOVERABLE_FILES)
+    }
+
+    async fn ask_devices(&mut self) {
+        let control = self.control.clone();
+        let selector = self.selector.clone();
+        let list_local_findings = move || Ok::<_, NodeError>(list_local_findings(&control, selector.as_deref()));
+        self.record_answer((run_blocking(list_local_findings).await.unwrap_or_default(), None));
+        if !self.is_local {
+            let control = self.control.clone();
+            let mut device_ids = Vec::from_iter(control.lock_replica().log().iter_current_device_ids());
+            // A device whose daemon has never run has no copy.
+            device_ids
+                .retain(|&id| id != control.device_id() && control.get_group_view().get_device_info(id).is_some());
+            run_survey(&control, self, device_ids).await;
+        }
+    }
+}
+
+impl Survey for RecoverySearch {
+    /// With the device, unless its answer is complete.
+    type Answer = (Vec<Finding>, Option<DeviceId>);
+
+    /// Any further device may have another file of the same name, or the intact pieces that the others lack.
+    fn is_complete(&self) -> bool {
+        false
+    }
+
+    fn create_request(&self, holder: DeviceId) -> Option<BoxFuture<'static, Self::Answer>> {
+        let (control, transport, selector) = (self.control.clone(), self.transport.clone(), self.selector.clone());
+        Some(Box::pin(async move {
+            let mut findings = Vec::new();
+            let result =
+                timeout(ANSWER_TIMEOUT, ask_holder(&control, &transport, holder, selector, &mut findings)).await;
+            tracing::debug!(%holder, ?result, file_count = findings.len(), "asked for recoverable files");
+            (findings, (!matches!(result, Ok(Ok(())))).then_some(holder))
+        }))
+    }
+
+    fn record_answer(&mut self, (findings, silent_id): Self::Answer) {
+        self.silent_ids.extend(silent_id);
+        for mut finding in findings {
+            let Some(known) = self.findings.get_mut(&finding.file.file_id) else {
+                self.findings.insert(finding.file.file_id, finding);
+                continue;
+            };
+            let grace_period = &mut known.file.remaining_grace_period;
+            *grace_period = finding.file.remaining_grace_period.max(*grace_period);
+            known.file_key = known.file_key.take().or(finding.file_key);
+            known.holders.extend(finding.holders);
+            finding.entries.retain(|entry| !known.entries.contains(entry));
+            known.entries.extend(finding.entries);
+        }
+    }
+}
+
+fn is_selected(file: &replica::RecoverableFile, selector: Option<&str>) -> bool {
+    selector.is_none_or(|selector| is_candidate(file.file_id, &file.name, selector))
+}
+
+fn list_local_findings(control: &Control, selector: Option<&str>) -> Vec<Finding> {
+    let files = control.lock_replica().list_recoverable_files();
+    let findings = files.into_iter().filter(|file| is_selected(file, selector)).filter_map(|file| {
+        let entries = control.lock_replica().list_recovery_entries(file.file_id)?;
+        Finding::new(control, control.device_id(), &entries, file.remaining_grace_period)
+    });
+    findings.collect()
+}
+
+pub(crate) async fn ask_holder(
+    control: &Control,
+    transport: &Transport,
+    holder: DeviceId,
+    selector: Option<String>,
+    findings: &mut Vec<Finding>,
+) -> Result<(), NodeError> {
+    let mut stream = send_request(transport, holder, Request::Find(selector.clone())).await?;
+    while let Some(HeldFile { remaining_grace_period, entries }) = HeldFile::read_from(&mut stream).await? {
+        let control = control.clone();
+        let finding = run_blocking(move || {
+            let group_id = control.lock_replica().log().group_id();
+            let entries = entries.verify(group_id).map_err(NodeError::other)?;
+            Ok::<_, NodeError>(Finding::new(&control, holder, &entries, remaining_grace_period))
+        });
+        findings.extend(finding.await?.filter(|finding| is_selected(&finding.file, selector.as_deref())));
+    }
+    Ok(())
+}

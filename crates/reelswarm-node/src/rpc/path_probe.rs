@@ -1,0 +1,42 @@
+//! Finds out why the network path to another device does not work.
+
+use std::io;
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+use tokio::time::timeout;
+
+use super::messages::{GuestMessage, PaddedMessage};
+use crate::control::Control;
+use crate::data_directory::Record;
+use crate::transport::{PeerDirectory, request_as_guest};
+
+/// Covers a TCP and a TLS handshake between any two sites.
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// Fills at least one packet, also with jumbo frames.
+const PADDING_BYTES: usize = 10_000;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PathFault {
+    #[error("does not answer")]
+    Timeout,
+    #[error("cannot be dialed: {0}")]
+    DialFailed(#[from] io::Error),
+    #[error(
+        "answers small requests only, so the path to it drops large packets; lower the MTU of the VPN, or \
+         clamp the TCP MSS on its router"
+    )]
+    LargePacketsDropped,
+}
+
+pub(crate) async fn diagnose_path(control: &Control, peer: DeviceId) -> Result<(), PathFault> {
+    let addresses = &control.locate_peer(peer).unwrap_or_default().addresses;
+    let send_ping = |padding_bytes| async move {
+        let request = PaddedMessage(GuestMessage::Ping, vec![0; padding_bytes]).encode();
+        request_as_guest(&control.0.signing_key, addresses, peer, &request).await
+    };
+    timeout(PING_TIMEOUT, send_ping(0)).await.map_err(|_| PathFault::Timeout)??;
+    // The longer timeout keeps a path that is merely slow from being reported.
+    timeout(2 * PING_TIMEOUT, send_ping(PADDING_BYTES)).await.map_err(|_| PathFault::LargePacketsDropped)??;
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! Reports the files that too few members can read. Their copies are intact, so no repair notices them.
+
+use std::collections::{BTreeSet, HashMap};
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::{FileState, Log, MemberId};
+
+use super::key_survey::KeySurvey;
+use super::views::{AtRiskFile, KeyHolders};
+use crate::control::Control;
+use crate::rpc::visit_with_log;
+use crate::text::abbreviate_id;
+
+impl Control {
+    /// Returns `None` unless the file is live.
+    pub async fn probe_key_holders(&self, file_id: FileId) -> Option<KeyHolders> {
+        if self.lock_replica().log().get_file_state(file_id) != FileState::Live {
+            return None;
+        }
+        describe_key_holders(self, KeySurvey::for_files(self, &[file_id]).await).await.remove(&file_id)
+    }
+
+    /// Returns the key holders of every live file.
+    pub async fn probe_all_key_holders(&self) -> HashMap<FileId, KeyHolders> {
+        describe_key_holders(self, KeySurvey::for_states(self, |state| state == FileState::Live).await).await
+    }
+
+    /// Sets the key holders of `files`, and appends the files that lack only key holders, those with the fewest first.
+    pub async fn add_key_risks(&self, files: &mut Vec<AtRiskFile>) {
+        let mut holders_by_file = self.probe_all_key_holders().await;
+        files.iter_mut().for_each(|file| file.key_holders = holders_by_file.remove(&file.file_id));
+        let copy_risk_count = files.len();
+        for (file_id, holders) in holders_by_file.into_iter().filter(|(_, holders)| holders.is_at_risk()) {
+            let Some(file) = self.lock_replica().get_file_durability(file_id) else { continue };
+            files.push(AtRiskFile { key_holders: Some(holders), ..file.into() });
+        }
+        files[copy_risk_count..].sort_by_cached_key(|file| {
+            (file.key_holders.as_ref().map(|holders| holders.reachable_member_count), file.name.clone(), file.file_id)
+        });
+    }
+}
+
+/// A device that answered recently counts as reachable without a dial, since it may accept no connections.
+async fn describe_key_holders(control: &Control, mut survey: KeySurvey) -> HashMap<FileId, KeyHolders> {
+    let required_member_count = survey.index.required_member_count();
+    survey
+        .probe_holders(control, required_member_count, &BTreeSet::new(), |control, device_id| {
+            Box::pin(async move { control.is_reachable(device_id) || control.probe_device(device_id).await })
+        })
+        .await;
+    let mut holders_by_file = HashMap::new();
+    for group in &survey.groups {
+        let member_ids = survey.index.list_members(&group.holders);
+        let (member_count, reachable_member_count) = (member_ids.len(), group.reachable_members.len());
+        let holders = KeyHolders { member_count, reachable_member_count, required_member_count, advice: None };
+        visit_with_log(control, &group.file_ids, |log, file_id| {
+            let advice =
+                holders.is_at_risk().then(|| compose_advice(log, file_id, &member_ids, &group.reachable_members));
+            holders_by_file.insert(file_id, KeyHolders { advice, ..holders });
+        })
+        .await;
+    }
+    holders_by_file
+}
+
+fn compose_advice(log: &Log, file_id: FileId, member_ids: &[MemberId], reachable_ids: &BTreeSet<MemberId>) -> String {
+    let get_name = |member_id: &MemberId| log.get_member_name(*member_id).unwrap_or_default();
+    let short_id = abbreviate_id(file_id);
+    let sharer = log.get_member_id(file_id.device()).filter(|member_id| member_ids.contains(member_id));
+    let Some(holder) = reachable_ids.first().or(sharer.as_ref()).or(member_ids.first()) else {
+        return "no current member can derive the key; share the file again from a fetched copy".to_owned();
+    };
+    let name = get_name(holder);
+    let cause = match (member_ids.len(), reachable_ids.is_empty()) {
+        (_, true) => "no device that can derive the key answers".to_owned(),
+        (1, false) => format!("only {name:?} can derive the key"),
+        (member_count, false) => {
+            format!("of the {member_count} members that can derive the key, only {name:?} answers")
+        }
+    };
+    if Some(*holder) == sharer {
+        format!("{cause}; ask {name:?} to run `reelswarm reshare {short_id}`")
+    } else {
+        format!("{cause}; ask {name:?} to run `reelswarm fetch {short_id}` and to share the output")
+    }
+}
