@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use crate::harness::{Node, Workspace, collect_field, get_string, list_files_recursively};
 
 /// Each has an archive.
-const RELEASES: [&str; 3] = ["0.1.0", "3583b36", "62e5c46"];
+const RELEASES: [&str; 4] = ["0.1.0", "3583b36", "62e5c46", "8964bde"];
 
 fn replace_text(path: &Path, old_text: &str, new_text: &str) {
     let text = fs::read_to_string(path).unwrap();
@@ -53,8 +53,8 @@ fn check_directory(release: &str) {
     for action in ["invite", "admit", "share", "reshare", "retract", "fetch", "remove"] {
         assert!(collect_field(&audit["records"], "action").contains(&action), "{action}");
     }
-    // Release 62e5c46 keeps a fetched file only as its output, which the archive lacks.
-    let stored_path = if release == "62e5c46" { "exports/export.mov" } else { "dailies.mov" };
+    // Later releases keep a fetched file only as its output, which the archive lacks.
+    let stored_path = if matches!(release, "0.1.0" | "3583b36") { "dailies.mov" } else { "exports/export.mov" };
     ana.fetch_file(stored_path.trim_start_matches("exports/"), "local.mov").expect_json();
     ana.run_json(&["recover", "retracted.mov", "--output", "recovered.mov"]);
     ana.run_json(&["jobs", "resume", "2"]);
@@ -101,6 +101,11 @@ fn check_rules(release: &str) {
     fs::rename(workspace.get_path("exports"), workspace.get_path("outgoing")).unwrap();
     workspace.write_source("outgoing/z.mov", 100);
     ana.start_daemon();
+    if release == "8964bde" {
+        // This state identifies its directory, so the watch holds an unknown item in another one until it changes.
+        ana.wait_for_json(&["watches"], |reply| reply["rules"].to_string().contains("z.mov"));
+        workspace.write_source("outgoing/z.mov", 101);
+    }
     let dev = workspace.add_node("dev", &ana, &["dev"]);
     dev.publish_file(&["cut.mov", "--name", "new.mov", "--tag", "dailies"]);
 
