@@ -76,6 +76,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## Measuring and testing
 
 - [Baseline](baseline.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Emulating delay, loss and slow disks in the benchmarks](benchmark-harness.md)
 - [Measuring a crowd on a working day](working-day-benchmarks.md)
 - [Separate machines](separate-machines.md)
