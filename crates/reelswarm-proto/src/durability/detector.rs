@@ -241,16 +241,18 @@ impl FailureDetector {
                 true => (1, draw_interval(self.get_report_interval(), rng)),
                 false => (INITIAL_REPORT_COUNT, REPORT_RETRY_DELAY),
             };
-            let request = DurabilityMessage::ReportRequest { request_time_ms: convert_to_ms(time) };
-            for &peer in context.synchronizer.list_neighbours().sample(rng, report_count) {
-                outputs.push(Output::Send(peer, request.clone()));
-                self.next_request_time = time + interval;
-            }
+            let mut peers = Vec::from_iter(context.synchronizer.list_neighbours().sample(rng, report_count).copied());
             if self.is_informed
                 && let Some(peer) = self.remote_sender.take()
                 && rng.random_range(0..context.log.current_device_count().max(1)) < REMOTE_REPORT_COUNT
             {
+                peers.push(peer);
+            }
+            // Each request starts the interval, or two devices without neighbours would answer each one with another.
+            for peer in peers {
+                let request = DurabilityMessage::ReportRequest { request_time_ms: convert_to_ms(time) };
                 outputs.push(Output::Send(peer, request));
+                self.next_request_time = time + interval;
             }
         }
         if self.is_informed {

@@ -46,7 +46,7 @@ pub use crate::durability::{
 use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};
 use crate::rate_limit::{Rate, RateLimiter};
-use crate::sync::{EntryOrigin, IndexOrigin, SyncAction, SyncMessage, SyncState, Synchronizer};
+use crate::sync::{EntryOrigin, IndexOrigin, Readiness, SyncAction, SyncMessage, SyncState, Synchronizer};
 
 /// Durability messages from one peer. The excess is dropped, and its sender repeats it.
 const DURABILITY_MESSAGE_RATE: Rate = Rate { burst_tokens: 2048, tokens_per_second: 512 };
@@ -84,8 +84,8 @@ pub struct Replica {
     rng: StdRng,
     next_share_number: ShareNumber,
     reported_sync_state: SyncState,
-    /// [`Self::get_sync_state`] and [`Synchronizer::is_propagated`] at the last notification.
-    reported_readiness: (SyncState, bool),
+    /// The value at the last notification.
+    reported_readiness: Option<Readiness>,
     durability: Durability,
     durability_limiter: RateLimiter,
     registers: RegisterPublisher,
@@ -138,7 +138,7 @@ impl Replica {
             rng,
             next_share_number: ShareNumber { device: device_id, run_id, counter: 0 },
             reported_sync_state: SyncState::Syncing,
-            reported_readiness: (SyncState::Syncing, true),
+            reported_readiness: None,
             durability,
             durability_limiter: RateLimiter::new(DURABILITY_MESSAGE_RATE),
             registers,
@@ -354,7 +354,7 @@ impl Replica {
     fn update_device_state(&mut self) {
         let sync_state = self.core.synchronizer.get_state();
         self.core.has_reconciled = self.core.synchronizer.has_reconciled();
-        let readiness = (self.get_sync_state(), self.core.synchronizer.is_propagated());
+        let readiness = Some(self.core.synchronizer.get_readiness());
         self.is_notification_pending |= std::mem::replace(&mut self.reported_readiness, readiness) != readiness;
         self.registers.expire_conflicts(self.core.now);
         let is_machine_changing = self.registers.poll_machine_change(&self.core);

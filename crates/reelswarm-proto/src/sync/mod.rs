@@ -38,6 +38,7 @@ use reelswarm_log::{EntryId, EntryKind, Log, VerifiedEntry};
 pub use message::{EncodedEntry, PushedEntry, ShortId, SyncMessage};
 pub use peers::{Presence, SiteId};
 pub use quorum::IndexOrigin;
+pub(crate) use synchronizer::Readiness;
 pub use synchronizer::Synchronizer;
 
 /// Read access to the entries that were passed to [`Synchronizer::insert_entry`].

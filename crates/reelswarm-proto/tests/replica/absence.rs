@@ -118,3 +118,22 @@ fn false_reports_only_postpone_a_repair() {
     }
     assert_eq!(cluster.list_pinners(file_id).len(), 3);
 }
+
+#[test]
+fn device_without_neighbours_requests_one_report_in_each_interval() {
+    let mut cluster = Cluster::new("ab", 7);
+    // The report interval is then 0.5 to 1 s.
+    cluster.reconfigure_nodes([0], |node| node.settings.storage_absence_delay = Duration::from_secs(8));
+    cluster.advance_clock(Duration::from_secs(5));
+    let peer = cluster.get_device_id(1);
+    cluster.stop_node(1);
+    // One interval may end with a last request to `peer`. After the second, a request is due and the node is still ready.
+    cluster.advance_clock(Duration::from_millis(2200));
+    assert_eq!(cluster.get_replica(0).synchronizer().list_neighbours(), []);
+    cluster.sent_messages.clear();
+    let bytes = ControlMessage::Durability(DurabilityMessage::ReportRequest { request_time_ms: 0 }).to_bytes();
+    (0..100).for_each(|_| cluster.send_event(0, Event::Message { peer, bytes: bytes.clone() }));
+    cluster.run_step();
+    let is_request = |message| matches!(message, &ControlMessage::Durability(DurabilityMessage::ReportRequest { .. }));
+    assert_eq!(cluster.sent_messages.iter().filter(|(_, message)| is_request(message)).count(), 1);
+}

@@ -230,3 +230,15 @@ fn finalized_device_without_a_removal_confirms_no_copy() {
     cluster.assert_pending(0, file_id, "member");
     assert_eq!(cluster.list_pinners(file_id), [0, 1]);
 }
+
+#[test]
+fn restarted_minority_notifies_waiting_requests_of_its_isolation() {
+    let mut cluster = Cluster::new("aaaaaaa", 20);
+    (0..7).for_each(|index| cluster.stop_node(index));
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.advance_clock(Duration::from_secs(10));
+    assert_eq!(cluster.get_process(0).notified_request_state, SyncState::Syncing);
+    cluster.advance_clock(Duration::from_secs(25));
+    assert_eq!(cluster.get_replica(0).get_sync_state(), SyncState::Ready);
+    assert_eq!(cluster.get_process(0).notified_request_state, SyncState::Isolated);
+}

@@ -11,6 +11,7 @@ use reelswarm_proto::replica::{
     Action, Command, CommandId, CommandOutput, Event, Identity, Replica, ReplicaError, Settings, StoredCopyInfo,
     StoredState, VolumeSpace, WriteBatch,
 };
+use reelswarm_proto::sync::SyncState;
 
 #[derive(Clone, Copy, Default)]
 pub struct StoredCopy {
@@ -89,6 +90,8 @@ pub struct Process {
     verifications: BTreeMap<FileId, Duration>,
     pub events: Vec<Event>,
     pub results: BTreeMap<CommandId, Result<CommandOutput, ReplicaError>>,
+    /// What a request that waits for notifications has last seen.
+    pub notified_request_state: SyncState,
 }
 
 pub struct Node {
@@ -139,7 +142,9 @@ impl Node {
         replica.set_wall_time(now + self.wall_clock_offset, now);
         replica.handle_command(CommandId(0), Command::SetDeviceInfo(self.info.clone()), now);
         let (fetches, verifications, events, results) = Default::default();
-        self.process = Some(Process { replica, unsynced_batch: None, fetches, verifications, events, results });
+        let (unsynced_batch, notified_request_state) = (None, SyncState::Syncing);
+        self.process =
+            Some(Process { replica, unsynced_batch, fetches, verifications, events, results, notified_request_state });
     }
 
     /// Makes the outstanding write durable. The replica learns of it one step later, so a crash can fall in between.
@@ -198,9 +203,13 @@ impl Node {
                         Event::CopyDamaged(file_id)
                     });
                 }
-                Action::NotifyChange { .. } => {}
+                Action::NotifyChange { .. } => {
+                    process.notified_request_state = process.replica.synchronizer().get_request_state();
+                }
             }
         }
+        let request_state = process.replica.synchronizer().get_request_state();
+        assert_eq!(process.notified_request_state, request_state, "the request state changed without a notification");
         let finished = process.verifications.extract_if(.., |_, end_time| *end_time <= now);
         process.events.extend(finished.map(|(file_id, _)| Event::CopyVerified(file_id)));
         messages

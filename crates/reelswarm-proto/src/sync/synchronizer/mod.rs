@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, Digest};
 use reelswarm_log::{Charge, EntryId};
 
+pub(crate) use self::readiness::Readiness;
 use self::readiness::{MINORITY_TIMEOUT, PartialReconciliations};
 use super::gossip::Gossip;
 use super::index::{EntryIndex, Partition};

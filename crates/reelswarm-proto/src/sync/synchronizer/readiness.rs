@@ -38,7 +38,27 @@ pub(super) struct PartialReconciliations {
     has_quorum: bool,
 }
 
+/// Every result of a [`Synchronizer`] for which a request can wait. The replica sends a notification when it changes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Readiness {
+    state: SyncState,
+    request_state: SyncState,
+    is_resuming: bool,
+    has_reached_group: bool,
+    is_propagated: bool,
+}
+
 impl Synchronizer {
+    pub(crate) fn get_readiness(&self) -> Readiness {
+        Readiness {
+            state: self.state,
+            request_state: self.get_request_state(),
+            is_resuming: self.is_resuming,
+            has_reached_group: self.has_reached_group(),
+            is_propagated: self.is_propagated(),
+        }
+    }
+
     /// Whether this process has ever been ready.
     pub fn has_reconciled(&self) -> bool {
         self.has_reconciled
