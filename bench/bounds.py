@@ -1,14 +1,37 @@
-"""Bandwidth bounds in seconds. A bound is 0 when no link on the path has a rate limit."""
+"""The least time that a fetch could need, from the topology and the schedule alone. Performs no I/O.
+
+- Each file crosses each link on the way from its sharer once, at TCP's goodput, from the arrival of the first fetcher
+  behind that link. Only a shared medium carries a copy for each member.
+- A link serves the highest priority first, and requested files of one priority in equal parts. Replicas, relays and
+  gossip take no time.
+- A disk is a link that carries one write and one read. Links overlap, so the one that finishes last is the bound.
+- A sharer's uplink stops while it sleeps.
+- No crowd is faster than its max-min fair share of the uplinks of all nodes, idle ones included.
+
+A bound is 0 when no link on the way has a rate limit.
+"""
 
 import itertools
 import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from typing import NamedTuple, TypeVar
 
 from bench.network import TCP_GOODPUT_RATIO, Host, Site, SitePair
+from bench.studio.description import PlannedShare, Studio
+from bench.studio.routes import Hop, Routes
 
 # A site's index, and "ingress", "lan" or "egress".
 Vertex = tuple[int, str]
+Key = TypeVar("Key")
+
+
+class Load(NamedTuple):
+    """One copy of a file on one link, which it would occupy for `duration_s` if it were alone."""
+
+    start_s: float
+    duration_s: float
+    priority: float
 
 
 def compute_transfer_s(size_bytes: int, mbit_s: float, goodput_ratio: float = TCP_GOODPUT_RATIO) -> float:
@@ -65,6 +88,95 @@ def compute_fair_share(capacity: float, demands: Collection[float]) -> float:
     return math.inf
 
 
+def compute_finish_times_s(loads: Mapping[Key, Load]) -> dict[Key, float]:
+    """Serves `loads` on one link: the highest priority first, and loads of one priority in equal parts."""
+    pending = sorted(loads, key=lambda key: -loads[key].start_s)
+    remaining_s: dict[Key, float] = {}
+    finish_times_s, now_s = {}, -math.inf
+    while pending or remaining_s:
+        if not remaining_s:
+            now_s = loads[pending[-1]].start_s
+        while pending and loads[pending[-1]].start_s <= now_s:
+            key = pending.pop()
+            remaining_s[key] = loads[key].duration_s
+        priority = max(loads[key].priority for key in remaining_s)
+        active = [key for key in remaining_s if loads[key].priority == priority]
+        service_s = min(remaining_s[key] for key in active)
+        next_start_s = loads[pending[-1]].start_s if pending else math.inf
+        if now_s + service_s * len(active) > next_start_s:
+            service_s, now_s = (next_start_s - now_s) / len(active), next_start_s
+        else:
+            now_s += service_s * len(active)
+        for key in active:
+            remaining_s[key] -= service_s
+            if remaining_s[key] <= 0:
+                del remaining_s[key]
+                finish_times_s[key] = now_s
+    return finish_times_s
+
+
+def list_device_hops(studio: Studio, node: int, direction: str) -> list[Hop]:
+    """Returns the disk and the configured limits of `node`, as links whose goodput is their rate."""
+    hops = [Hop("disk", node, "both", studio.disks_mib_s.get(node, 0) * 8 * 2**20 / 1e6)]
+    if (limits := studio.rate_limits.get(node)) and limits.lan_mbit_s and limits.wan_mbit_s:
+        hops.append(Hop("limit", node, direction, limits.lan_mbit_s + limits.wan_mbit_s))
+    return [hop._replace(mbit_s=hop.mbit_s / studio.goodput_ratio) for hop in hops]
+
+
+def list_limited_hops(studio: Studio, routes: Routes, share: PlannedShare) -> dict[int, list[Hop]]:
+    """Returns, for each fetcher, the links with a rate limit that `share` crosses on its way there."""
+    node_sites, source_hops = studio.list_node_sites(), list_device_hops(studio, share.sharer, "up")
+    source_site, flows = node_sites[share.sharer], {}
+    if any(pair.mbit_s for pair in studio.site_pairs):
+        site_indices = {node_sites[node] for node in share.arrivals_s}
+        flows = compute_site_flows(studio.sites, studio.site_pairs, source_site, site_indices)
+    paths = {}
+    for node in share.arrivals_s:
+        hops = [*source_hops, *routes.list_hops(share.sharer, node), *list_device_hops(studio, node, "down")]
+        hops.append(Hop("flow", node_sites[node], f"from {source_site}", flows.get(node_sites[node], 0)))
+        paths[node] = [hop for hop in hops if 0 < hop.mbit_s < math.inf]
+    return paths
+
+
+def compute_bounds(studio: Studio) -> list[dict[int, float]]:
+    """Returns, for each share, the bound of each fetcher from its arrival. It excludes the fetcher's sleep."""
+    routes, sharers = Routes(studio), {share.sharer for share in studio.shares}
+    # The key of a load is the index of its share, and on a shared medium also the member that sends or receives.
+    loads: dict[Hop, dict[tuple[int, int], Load]] = defaultdict(dict)
+    fetch_loads: dict[tuple[int, int], list[tuple[Hop, tuple[int, int]]]] = defaultdict(list)
+    total_up_mbit_s = sum(link.up_mbit_s or math.inf for site in studio.sites for link in site.node_links)
+    bounds_s = []
+    for share_index, share in enumerate(studio.shares):
+        paths, sharer_hops = list_limited_hops(studio, routes, share), routes.list_up_hops(share.sharer)
+        for node, arrival_s in sorted(share.arrivals_s.items(), key=lambda item: item[1]):
+            for position, hop in enumerate(paths[node]):
+                is_sent = hop in sharer_hops and hop not in paths[node][:position]
+                key = share_index, node if hop.kind == "medium" and not is_sent else share.sharer
+                duration_s = compute_transfer_s(share.size_bytes, hop.mbit_s, studio.goodput_ratio)
+                loads[hop].setdefault(key, Load(max(arrival_s, share.start_s), duration_s, share.priority))
+                fetch_loads[share_index, node].append((hop, key))
+        rates = [min((hop.mbit_s for hop in hops), default=math.inf) for hops in paths.values()]
+        supply_s = compute_transfer_s(
+            share.size_bytes, compute_fair_share(total_up_mbit_s, rates), studio.goodput_ratio
+        )
+        bounds_s.append(dict.fromkeys(share.arrivals_s, supply_s))
+    for index, sleep in enumerate(sleep for sleep in studio.sleeps if sleep.host_index in sharers):
+        loads[routes.list_up_hops(sleep.host_index)[0]][-1, index] = Load(sleep.start_s, sleep.duration_s, math.inf)
+    finish_times_s = {hop: compute_finish_times_s(link_loads) for hop, link_loads in loads.items()}
+    for (share_index, node), keys in fetch_loads.items():
+        share = studio.shares[share_index]
+        bound_s = max(finish_times_s[hop][key] for hop, key in keys) - max(share.arrivals_s[node], share.start_s)
+        bounds_s[share_index][node] = max(bounds_s[share_index][node], bound_s)
+    return bounds_s
+
+
+def compute_saved_bound_s(studio: Studio, routes: Routes, share: PlannedShare) -> float:
+    """Returns the time of one upload on idle links: to another site, unless there is only one."""
+    hops = routes.list_up_hops(share.sharer)[: None if len(studio.sites) > 1 else 1]
+    hops = hops + list_device_hops(studio, share.sharer, "up")
+    return max(compute_transfer_s(share.size_bytes, hop.mbit_s, studio.goodput_ratio) for hop in hops)
+
+
 def compute_fetcher_bounds(
     sites: list[Site],
     sharer: Host,
@@ -74,17 +186,8 @@ def compute_fetcher_bounds(
     disks_mib_s: Mapping[int, float] | None = None,
     goodput_ratio: float = TCP_GOODPUT_RATIO,
 ) -> dict[Host, float]:
-    """A fetcher's rate is the lowest of its downlink, its disk, the sharer's uplink, the maximum flow between their
-    sites, and its max-min fair share of the uplinks of all nodes, idle ones included.
-
-    `disks_mib_s` is keyed by host index. `goodput_ratio` is the payload's share of each link's rate.
-    """
-    flows = compute_site_flows(sites, site_pairs, sharer.site_index, {host.site_index for host in fetchers})
-    rates = {}
-    for host in fetchers:
-        disk_mbit_s = (disks_mib_s or {}).get(host.index, 0) * 8 * 2**20 / 1e6 / goodput_ratio
-        limits = (host.link.down_mbit_s, disk_mbit_s, sharer.link.up_mbit_s, flows[host.site_index])
-        rates[host] = min(limit or math.inf for limit in limits)
-    total_up_mbit_s = sum(link.up_mbit_s or math.inf for site in sites for link in site.node_links)
-    fair_share = compute_fair_share(total_up_mbit_s, rates.values())
-    return {host: compute_transfer_s(size_bytes, min(rate, fair_share), goodput_ratio) for host, rate in rates.items()}
+    """Returns the bounds of one share on idle links. `disks_mib_s` is keyed by host index."""
+    share = PlannedShare(sharer.index, size_bytes, 0, {host.index: 0 for host in fetchers})
+    studio = Studio(sites, [share], [*site_pairs], disks_mib_s=dict(disks_mib_s or {}), goodput_ratio=goodput_ratio)
+    [bounds_s] = compute_bounds(studio)
+    return {host: bounds_s[host.index] for host in fetchers}

@@ -9,7 +9,8 @@ from random import Random
 
 from bench.bounds import compute_transfer_s
 from bench.network import UNLIMITED_LINK, Link, Site, SitePair
-from bench.scenarios import CrowdPlan, PlannedShare
+from bench.scenarios import CrowdPlan
+from bench.studio.description import PlannedShare
 
 SITE_SIZES = {"dozen": (6, 3, 2, 2), "full": (24, 12, 8, 5, 3, 3)}
 # Roughly Los Angeles, Vancouver, New York, London, Berlin and Tokyo. A row has the round trips to the earlier cities.

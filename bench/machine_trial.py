@@ -15,7 +15,8 @@ from bench.dataset import evict_files, evict_from_page_cache, generate_previous_
 from bench.network import Host
 from bench.rendezvous import Rendezvous
 from bench.report import Result
-from bench.scenarios import CrowdPlan, PlannedShare
+from bench.scenarios import CrowdPlan
+from bench.studio.description import PlannedShare
 from bench.swarm import Swarm
 from bench.usage import UsageMeter, read_host_ticks
 from bench.workload import SAVED_POLL_INTERVAL_S

@@ -13,7 +13,8 @@ from bench.groups import generate_group
 from bench.network import Site
 from bench.probes import Probes
 from bench.report import Result, compute_percentiles, summarize_values
-from bench.scenarios import PlannedShare, Scale, Sleep, add_scale_options, build_uniform_sites, read_scale
+from bench.scenarios import Scale, add_scale_options, build_uniform_sites, read_scale
+from bench.studio.description import PlannedShare, Sleep
 from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
 from bench.workload import Share, Workload
 

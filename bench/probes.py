@@ -10,7 +10,8 @@ from bench.bounds import compute_fetcher_bounds
 from bench.dataset import Source, generate_source
 from bench.network import Host
 from bench.report import Result, compute_percentiles
-from bench.scenarios import Scale, Sleep
+from bench.scenarios import Scale
+from bench.studio.description import Sleep
 from bench.testbed import Testbed
 from bench.workload import Share, Workload
 

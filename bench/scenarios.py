@@ -11,12 +11,12 @@ import statistics
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
-from typing import NamedTuple
 
 from bench.bounds import compute_fetcher_bounds, compute_transfer_s
 from bench.groups import SeedCommand, generate_group, plan_seed_commands, split_geometrically
 from bench.network import TCP_GOODPUT_RATIO, Host, Link, Network, Site, SitePair
 from bench.report import Result, compute_percentiles, summarize_values
+from bench.studio.description import PlannedShare, Sleep
 from bench.testbed import parse_count
 
 
@@ -61,21 +61,6 @@ SLOW_SITE_FACTOR = 0.4
 # The small files that `seed` and `unseed` commands name, and the rate of those commands for each node.
 SEEDED_FILE_COUNT = 10
 SEED_COMMANDS_PER_HOUR = 10
-
-
-class Sleep(NamedTuple):
-    host_index: int
-    start_s: float
-    duration_s: float
-
-
-@dataclass
-class PlannedShare:
-    sharer: int
-    size_bytes: int
-    start_s: float
-    # The time of the fetch, by host index.
-    arrivals_s: dict[int, float] = field(default_factory=dict)
 
 
 @dataclass

@@ -2,12 +2,9 @@
 
 import argparse
 import dataclasses
-import fnmatch
-import json
 import math
 import os
 import statistics
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,9 +12,11 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.bounds import compute_fetcher_bounds, compute_transfer_s
 from bench.network import Host, Network
 from bench.report import Result, compute_percentiles, format_json, has_failure
-from bench.scenarios import CrowdPlan, PlannedShare
+from bench.scenarios import CrowdPlan
 from bench.simulated_scenarios import SIMULATED_SCENARIOS, SimulatedScenario
-from bench.workload import Fetch, compute_awake_s
+from bench.studio.description import PlannedShare, Studio
+from bench.studio.score import compute_awake_s
+from bench.studio.simulate import add_simulator_options, build_plan, match_names, run_plan
 
 TIMEOUT_RATIO = 10
 # Background transfers wait for the crowd and for each other.
@@ -44,13 +43,6 @@ TABLE_COLUMNS = {
 }
 
 
-def add_simulator_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("simulator", help="path of reelswarm-crowd-sim")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
-    parser.add_argument("--environment", type=json.loads, default={}, help="JSON with fields of `Environment`")
-    parser.add_argument("--threads", action="store_true", help="simulate each site on its own thread")
-
-
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_simulator_options(parser)
@@ -58,11 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--size-mb", type=float, help="replaces the size of the crowd's file")
     parser.add_argument("--json", action="store_true", help="print each run, with its ratios by site and role")
     arguments = parser.parse_args()
-    matches = {pattern: fnmatch.filter(SIMULATED_SCENARIOS, pattern) for pattern in arguments.scenarios}
-    for pattern, names in matches.items():
-        if not names:
-            parser.error(f"no scenario matches {pattern!r}")
-    arguments.scenarios = [name for names in matches.values() for name in names]
+    arguments.scenarios = match_names(parser, arguments.scenarios, [*SIMULATED_SCENARIOS])
     return arguments
 
 
@@ -70,37 +58,29 @@ def list_shares(scenario: SimulatedScenario) -> list[PlannedShare]:
     """The first is the crowd's."""
     plan, start_s = scenario.plan, scenario.start_s
     arrivals_s = {index: start_s + plan.arrivals_s.get(index, 0) for index in plan.fetchers}
-    return [PlannedShare(plan.sharer, scenario.size_bytes, start_s, arrivals_s), *plan.background_shares]
+    return [PlannedShare(plan.sharer, scenario.size_bytes, start_s, arrivals_s, plan.priority), *plan.background_shares]
 
 
 def build_request(scenario: SimulatedScenario, seed: int) -> Result:
-    plan = scenario.plan
-    shares = [
-        dataclasses.asdict(share) | {"priority": 0, "replica": scenario.replicas.get(share.sharer)}
-        for share in list_shares(scenario)
-    ]
-    shares[0]["priority"] = plan.priority
+    plan, shares = scenario.plan, list_shares(scenario)
+    studio = Studio(
+        plan.sites, shares, plan.site_pairs, disks_mib_s=plan.disks_mib_s, sleeps=plan.sleeps, kills=plan.kills
+    )
     timeout_ratio = BACKGROUND_TIMEOUT_RATIO if plan.background_shares else TIMEOUT_RATIO
-    fields = dataclasses.asdict(plan)
-    return {name: fields[name] for name in ("sites", "site_pairs", "sleeps", "kills")} | {
-        "seed": seed,
-        "timeout_s": timeout_ratio * max(plan.compute_bounds(scenario.size_bytes).values()),
-        "shares": shares,
-        "disks": {
-            index: dict.fromkeys(("read_mbit_s", "write_mbit_s"), mib_s * 8 * 2**20 / 1e6)
-            for index, mib_s in plan.disks_mib_s.items()
-        },
-    }
+    request = build_plan(studio, seed, timeout_ratio * max(plan.compute_bounds(scenario.size_bytes).values()))
+    for share in request["shares"]:
+        share["replica"] = scenario.replicas.get(share["sharer"])
+    return request
 
 
-def compute_durations_s(plan: CrowdPlan, hosts: list[Host], share: PlannedShare, report: Result) -> dict[int, float]:
+def compute_durations_s(plan: CrowdPlan, share: PlannedShare, report: Result) -> dict[int, float]:
     """Leaves out killed fetchers, and the time that a fetcher sleeps."""
     durations_s = {}
     for index, arrival_s in share.arrivals_s.items():
         if fetch := report["fetches"].get(str(index)):
             sleeps = [(start_s, start_s + duration_s) for host, start_s, duration_s in plan.sleeps if host == index]
             completion_s = fetch["completion_s"] or math.inf
-            durations_s[index] = compute_awake_s(Fetch(hosts[index], arrival_s, completion_s), sleeps)
+            durations_s[index] = compute_awake_s(arrival_s, completion_s, sleeps)
     return durations_s
 
 
@@ -116,7 +96,7 @@ def compute_steady_s(progress_s: list[float]) -> float:
 
 
 def summarize_crowd(plan: CrowdPlan, hosts: list[Host], share: PlannedShare, report: Result) -> Result:
-    bounds_s, durations_s = plan.compute_bounds(share.size_bytes), compute_durations_s(plan, hosts, share, report)
+    bounds_s, durations_s = plan.compute_bounds(share.size_bytes), compute_durations_s(plan, share, report)
     fetches = {hosts[index]: report["fetches"][str(index)] for index in durations_s}
     ranked = [host for host in fetches if host.index not in plan.unranked]
     steady_ratios = {host: compute_steady_s(fetches[host]["progress_s"]) / bounds_s[host] for host in ranked}
@@ -150,7 +130,7 @@ def summarize_background(plan: CrowdPlan, hosts: list[Host], reports: list[Resul
     ratios: dict[str, list[float]] = {"fetch": [], "saved": []}
     for share, report in zip(plan.background_shares, reports, strict=True):
         ratios["saved"].append(compute_saved_ratio(plan, hosts, share, report))
-        for index, duration_s in compute_durations_s(plan, hosts, share, report).items():
+        for index, duration_s in compute_durations_s(plan, share, report).items():
             bounds_s = compute_fetcher_bounds(
                 plan.sites, hosts[share.sharer], [hosts[index]], share.size_bytes, goodput_ratio=plan.goodput_ratio
             )
@@ -187,9 +167,7 @@ def summarize_report(scenario: SimulatedScenario, report: Result) -> Result:
 
 
 def run_simulator(arguments: argparse.Namespace, scenario: SimulatedScenario, seed: int) -> Result:
-    options = {"uses_threads": arguments.threads, "environment": scenario.environment | arguments.environment}
-    request = json.dumps(build_request(scenario, seed) | options)
-    return dict(json.loads(subprocess.check_output([arguments.simulator], input=request, text=True)))
+    return run_plan(arguments, build_request(scenario, seed), scenario.environment)
 
 
 def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> Result:

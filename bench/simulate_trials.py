@@ -13,9 +13,11 @@ from bench.machine_scenarios import parse_megabytes
 from bench.machine_trial import CUT_NAME
 from bench.network import Link, Network, Site, SitePair
 from bench.report import Result, format_json
-from bench.scenarios import CrowdPlan, PlannedShare
-from bench.simulate import add_simulator_options, compute_durations_s, list_shares, run_simulator
+from bench.scenarios import CrowdPlan
+from bench.simulate import compute_durations_s, list_shares, run_simulator
 from bench.simulated_scenarios import MACHINE_ENVIRONMENT, SimulatedScenario
+from bench.studio.description import PlannedShare
+from bench.studio.simulate import add_simulator_options
 
 
 def parse_plan(fields: Result) -> CrowdPlan:
@@ -64,7 +66,7 @@ def compare_trial(arguments: argparse.Namespace, path: Path) -> Result:
     real_s = {index: details["hosts"][index]["completions_s"][CUT_NAME] for index in survivors}
     for seed in arguments.seeds:
         report = run_simulator(arguments, scenario, seed)["shares"][0]
-        durations_s = compute_durations_s(plan, hosts, list_shares(scenario)[0], report)
+        durations_s = compute_durations_s(plan, list_shares(scenario)[0], report)
         simulated.append(plan.summarize_durations(durations_s, bounds_s))
     return {"trial": path.stem} | {
         name: {

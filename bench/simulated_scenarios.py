@@ -11,7 +11,8 @@ from bench.flash_crowd import PROBE_TIMES
 from bench.machine_scenarios import MACHINE_SCENARIOS, SITE_SIZES, generate_site_pairs, plan_machines
 from bench.peak_hour import plan_peak_hour
 from bench.probes import PROBE_SIZE_DIVISOR
-from bench.scenarios import SCALES, SCENARIOS, CrowdPlan, PlannedShare, Scale
+from bench.scenarios import SCALES, SCENARIOS, CrowdPlan, Scale
+from bench.studio.description import PlannedShare
 
 # The fields of the simulator's `Environment` in which separate virtual machines differ from the testbed on one host.
 MACHINE_ENVIRONMENT: dict[str, float] = {

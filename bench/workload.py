@@ -9,7 +9,8 @@ from bench.concurrency import Timeline
 from bench.dataset import Source, count_mismatches
 from bench.network import Host
 from bench.report import Result
-from bench.scenarios import Sleep
+from bench.studio.description import Sleep
+from bench.studio.score import compute_awake_s
 from bench.testbed import Testbed
 from bench.usage import UsageMeter
 
@@ -33,12 +34,6 @@ class Share:
     fetches: list[Fetch] = field(default_factory=list)
     # From `start_s`. Only `wait_until_saved` sets it.
     saved_after_s: float = math.inf
-
-
-def compute_awake_s(fetch: Fetch, sleep_intervals: list[tuple[float, float]]) -> float:
-    """Returns the duration of `fetch` without the parts that overlap the disjoint `sleep_intervals`."""
-    overlaps = (min(end_s, fetch.completion_s) - max(start_s, fetch.arrival_s) for start_s, end_s in sleep_intervals)
-    return fetch.completion_s - fetch.arrival_s - sum(max(0, overlap_s) for overlap_s in overlaps)
 
 
 class Workload(Timeline):
@@ -99,7 +94,7 @@ class Workload(Timeline):
         self.testbed.swarm.stop_daemon(host)
 
     def get_duration_s(self, fetch: Fetch) -> float:
-        return compute_awake_s(fetch, self._sleep_intervals[fetch.host])
+        return compute_awake_s(fetch.arrival_s, fetch.completion_s, self._sleep_intervals[fetch.host])
 
     def run_to_completion(self, timeout_s: float) -> Result:
         """Waits for the scheduled actions. Returns the number still unfinished and the resource usage."""

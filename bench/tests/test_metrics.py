@@ -8,7 +8,7 @@ from bench.bounds import compute_fetcher_bounds, compute_transfer_s
 from bench.link_trace import Sample, summarize_uplinks
 from bench.network import UNLIMITED_LINK, Link, LinkBytes, Network, Site, SitePair, Traffic
 from bench.report import format_json, summarize_values
-from bench.workload import Fetch, compute_awake_s
+from bench.studio.score import compute_awake_s
 
 SIZE_BYTES = 10**7
 
@@ -63,9 +63,7 @@ def test_disk_bounds_only_its_own_host_and_has_no_header_overhead() -> None:
 
 @pytest.mark.parametrize(("completion_s", "expected_s"), [(30, 12), (math.inf, math.inf)])
 def test_only_sleep_during_a_fetch_is_excluded(completion_s: float, expected_s: float) -> None:
-    host = Network([Site(UNLIMITED_LINK, [UNLIMITED_LINK])]).hosts[0]
-    fetch = Fetch(host, arrival_s=10, completion_s=completion_s)
-    assert compute_awake_s(fetch, [(0, 5), (8, 12), (15, 20), (29, 35), (40, 50)]) == expected_s
+    assert compute_awake_s(10, completion_s, [(0, 5), (8, 12), (15, 20), (29, 35), (40, 50)]) == expected_s
 
 
 def test_incomplete_fetches_remain_in_the_quantiles() -> None:

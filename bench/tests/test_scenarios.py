@@ -12,12 +12,12 @@ from bench.scenarios import (
     SCALES,
     SCENARIOS,
     CrowdPlan,
-    PlannedShare,
     build_uniform_sites,
     plan_heterogeneous,
     plan_slow,
     plan_uneven,
 )
+from bench.studio.description import PlannedShare
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)

@@ -14,7 +14,7 @@ use reelswarm_proto::swarm::{MAX_IDLE_TIME, PieceHeader, Role, Swarm, SwarmActio
 use crate::disk::Disk;
 use crate::group::{Directory, Group, to_device_id, to_node};
 use crate::network::{Frame, Network, NodeState, PeerEvent};
-use crate::plan::{Environment, Plan};
+use crate::plan::{Environment, Plan, RateLimits};
 use crate::report::{FetchReport, PROGRESS_STEP_COUNT, RelayReport, Report};
 use crate::schedule::Schedule;
 use crate::to_duration;
@@ -80,6 +80,8 @@ pub struct Daemon {
     /// By file index.
     copies: BTreeMap<usize, LocalCopy>,
     disk: Option<Disk>,
+    /// The configured limits. The network enforces them.
+    rate_limits: RateLimits,
     rng: StdRng,
     message_count: usize,
     /// The number of relays that have ended.
@@ -95,6 +97,7 @@ impl Daemon {
             swarm,
             copies: BTreeMap::new(),
             disk: plan.disks.get(&node).map(|rates| Disk::new(*rates, &plan.environment)),
+            rate_limits: plan.rate_limits.get(&node).copied().unwrap_or_default(),
             rng: StdRng::from_rng(rng),
             message_count: 0,
             relay_number: 0,
@@ -281,6 +284,7 @@ impl Daemon {
             copy.write_offsets[index as usize] = disk.written_bytes();
             let target_count = usize::from(copy.is_replica) + usize::from(copy.is_job());
             end_s = end_s.max(disk.write_bytes(piece_bytes * target_count.max(1), context.now_s));
+            disk.queue_read_back(piece_bytes);
         }
         self.schedule_event(end_s, DaemonEvent::Stored { file_index, index }, context);
     }
@@ -314,7 +318,9 @@ impl Daemon {
                 }
                 SwarmAction::LoadRelayedFile(file_id) => {
                     let file_index = context.group.get_file_index(file_id.into());
-                    let may_relay = context.environment.allows_relays && !self.copies.contains_key(&file_index);
+                    let may_relay = context.environment.allows_relays
+                        && self.rate_limits.lan_mbit_s == 0.0
+                        && !self.copies.contains_key(&file_index);
                     let layout = may_relay.then_some(context.group.files[file_index].layout);
                     self.swarm.start_relay(layout, context.now);
                 }

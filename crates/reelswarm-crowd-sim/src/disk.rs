@@ -1,4 +1,4 @@
-//! A disk behind a page cache. Reads and writes have separate queues.
+//! A disk behind a page cache. Reads and writes have separate queues. The read-back of outputs yields to other reads.
 
 use crate::plan::{DiskRates, Environment, to_seconds_per_byte};
 
@@ -10,6 +10,7 @@ pub struct Disk {
     written_bytes: u64,
     read_end_s: f64,
     write_end_s: f64,
+    read_back_end_s: f64,
 }
 
 impl Disk {
@@ -22,6 +23,7 @@ impl Disk {
             written_bytes: 0,
             read_end_s: 0.0,
             write_end_s: 0.0,
+            read_back_end_s: 0.0,
         }
     }
 
@@ -36,7 +38,11 @@ impl Disk {
 
     /// Returns the time at which the read returns.
     pub fn read_bytes(&mut self, byte_count: usize, now_s: f64) -> f64 {
-        self.read_end_s = self.read_end_s.max(now_s) + byte_count as f64 * self.read_seconds_per_byte;
+        let duration_s = byte_count as f64 * self.read_seconds_per_byte;
+        if self.read_back_end_s > self.write_end_s.max(now_s) {
+            self.read_back_end_s += duration_s;
+        }
+        self.read_end_s = self.read_end_s.max(now_s) + duration_s;
         self.read_end_s
     }
 
@@ -47,7 +53,14 @@ impl Disk {
         now_s.max(self.write_end_s - self.max_dirty_bytes * self.write_seconds_per_byte)
     }
 
+    /// Reads the latest write again, once it is on the disk.
+    pub fn queue_read_back(&mut self, byte_count: usize) {
+        let start_s = self.read_back_end_s.max(self.write_end_s);
+        self.read_back_end_s = start_s + byte_count as f64 * self.read_seconds_per_byte;
+    }
+
+    /// Returns the time at which all writes are on the disk and read back.
     pub fn compute_sync_end_s(&self, now_s: f64) -> f64 {
-        self.write_end_s.max(now_s)
+        self.write_end_s.max(self.read_back_end_s).max(now_s)
     }
 }

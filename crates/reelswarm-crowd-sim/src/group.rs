@@ -43,7 +43,9 @@ impl File {
 }
 
 pub struct Group {
+    /// Where each node is, and the site that it is configured with.
     pub node_sites: Vec<usize>,
+    pub node_labels: Vec<usize>,
     /// In the order of the plan's shares.
     pub files: Vec<File>,
     file_indexes: BTreeMap<SwarmId, usize>,
@@ -52,7 +54,10 @@ pub struct Group {
 impl Group {
     pub fn new(plan: &Plan, rng: &mut StdRng) -> anyhow::Result<Self> {
         let node_sites = plan.sites.iter().enumerate().flat_map(|(index, site)| vec![index; site.node_links.len()]);
-        let mut group = Self { node_sites: node_sites.collect(), files: Vec::new(), file_indexes: BTreeMap::new() };
+        let node_sites = Vec::from_iter(node_sites);
+        let node_labels =
+            (0..).zip(&node_sites).map(|(node, site)| *plan.site_labels.get(&node).unwrap_or(site)).collect();
+        let mut group = Self { node_sites, node_labels, files: Vec::new(), file_indexes: BTreeMap::new() };
         for share in &plan.shares {
             let (sharer, layout) = (share.sharer, PieceLayout::new(share.size_bytes)?);
             let share_number = ShareNumber { device: to_device_id(sharer), run_id: 0, counter: 0 };
@@ -66,16 +71,22 @@ impl Group {
         Ok(group)
     }
 
+    pub fn has_same_label(&self, first_node: usize, second_node: usize) -> bool {
+        self.node_labels[first_node] == self.node_labels[second_node]
+    }
+
     pub fn get_file_index(&self, swarm_id: SwarmId) -> usize {
         self.file_indexes[&swarm_id]
     }
 
-    /// The daemon replaces a replica that stops answering, so nodes that sleep or are killed are left out.
+    /// The daemon replaces a replica that stops answering, so nodes that sleep or are killed are left out, like those
+    /// that it cannot dial and those that would delay the end of the simulation.
     fn sample_candidates(&self, plan: &Plan, sharer: usize, rng: &mut StdRng) -> Vec<usize> {
-        let excluded_nodes = BTreeSet::from_iter(plan.iterate_faulty_nodes().chain([sharer]));
+        let mut excluded_nodes = BTreeSet::from_iter(plan.iterate_faulty_nodes().chain([sharer]));
+        excluded_nodes.extend(plan.firewalled_nodes.union(&plan.unawaited_nodes));
         let mut nodes = Vec::from_iter((0..self.node_sites.len()).filter(|node| !excluded_nodes.contains(node)));
         let mut candidates = Vec::from_iter(nodes.sample(rng, RANDOM_CANDIDATE_COUNT).copied());
-        nodes.retain(|node| self.node_sites[*node] != self.node_sites[sharer]);
+        nodes.retain(|node| !self.has_same_label(*node, sharer));
         candidates.extend(nodes.sample(rng, REMOTE_CANDIDATE_COUNT));
         candidates
     }
@@ -95,7 +106,7 @@ impl Group {
             let is_sharing = |other: &Share| other.sharer == node && is_running(other, other.start_s);
             let transfer_count =
                 fetch_count + plan.shares.iter().filter(|other| is_fetching(other) || is_sharing(other)).count();
-            let adds_site = self.node_sites[node] != self.node_sites[share.sharer];
+            let adds_site = !self.has_same_label(node, share.sharer);
             (adds_site, transfer_count <= usize::from(is_fetching(share)), is_fetching(share), Reverse(transfer_count))
         })
     }
@@ -108,7 +119,7 @@ pub struct Directory {
 
 impl SwarmDirectory for Directory {
     fn is_same_site(&self, device: DeviceId) -> bool {
-        self.group.node_sites[to_node(device)] == self.group.node_sites[self.node]
+        self.group.has_same_label(to_node(device), self.node)
     }
 
     fn is_reachable(&self, _: DeviceId) -> bool {
@@ -121,7 +132,10 @@ impl SwarmDirectory for Directory {
     }
 
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
-        let mut devices = (0..).map(to_device_id);
-        self.group.node_sites.chunk_by(PartialEq::eq).map(|site| devices.by_ref().take(site.len()).collect()).collect()
+        let mut devices_by_label = BTreeMap::<usize, Vec<DeviceId>>::new();
+        for (node, label) in self.group.node_labels.iter().enumerate() {
+            devices_by_label.entry(*label).or_default().push(to_device_id(node));
+        }
+        devices_by_label.into_values().collect()
     }
 }

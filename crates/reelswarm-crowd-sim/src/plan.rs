@@ -2,7 +2,7 @@
 //!
 //! Nodes are numbered through all sites in order. Times are seconds from the start. A rate of 0 is unlimited.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use serde::Deserialize;
@@ -16,12 +16,37 @@ pub struct LinkRates {
     pub down_mbit_s: f64,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+/// A switch or a Wi-Fi cell inside a site.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Switch {
+    pub uplink: LinkRates,
+    /// The nodes that are attached to it directly, numbered from 0 in each site.
+    pub nodes: Vec<usize>,
+    /// The index of an earlier switch of the site, or `None` for the site's router.
+    pub parent: Option<usize>,
+    /// The queue of each direction of the uplink. 0 selects that of the environment.
+    pub buffer_ms: f64,
+    /// Every packet to or from one of its nodes uses the one capacity `uplink.down_mbit_s`.
+    pub is_shared_medium: bool,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
 pub struct Site {
     pub wan: LinkRates,
     pub node_links: Vec<LinkRates>,
     /// Of each direction of the link between the site and the core.
     pub delay_ms: f64,
+    /// The queue of each direction of that link. 0 selects that of the environment.
+    pub buffer_ms: f64,
+    pub switches: Vec<Switch>,
+}
+
+/// The configured `lan_rate_limit` and `wan_rate_limit` of a daemon.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct RateLimits {
+    pub lan_mbit_s: f64,
+    pub wan_mbit_s: f64,
 }
 
 /// The path between two sites, in addition to their own links. The rate and the loss apply to each direction.
@@ -124,6 +149,14 @@ pub struct Plan {
     pub site_pairs: Vec<SitePair>,
     /// By node. Other disks are unlimited.
     pub disks: BTreeMap<usize, DiskRates>,
+    /// By node: its configured site. The label of any other node is the index of its site.
+    pub site_labels: BTreeMap<usize, usize>,
+    /// By node.
+    pub rate_limits: BTreeMap<usize, RateLimits>,
+    /// Nodes that accept no inbound connection.
+    pub firewalled_nodes: BTreeSet<usize>,
+    /// The simulation ends without waiting for the fetches of these nodes.
+    pub unawaited_nodes: BTreeSet<usize>,
     pub shares: Vec<Share>,
     /// (node, start, duration).
     pub sleeps: Vec<(usize, f64, f64)>,
@@ -143,8 +176,16 @@ impl Plan {
         }
         let nodes =
             self.shares.iter().flat_map(|share| share.arrivals_s.keys().chain([&share.sharer]).chain(&share.replica));
+        let nodes = nodes.chain(self.site_labels.keys()).chain(self.rate_limits.keys()).chain(&self.firewalled_nodes);
         for node in nodes.chain(self.disks.keys()).copied().chain(self.iterate_faulty_nodes()) {
             ensure!(node < node_count, "the plan names node {node}, but its sites have {node_count} nodes");
+        }
+        for site in &self.sites {
+            for (index, Switch { parent, nodes, .. }) in site.switches.iter().enumerate() {
+                ensure!(*parent < Some(index), "switch {index} has parent {parent:?}, which does not precede it");
+                let is_valid = nodes.iter().all(|node| *node < site.node_links.len());
+                ensure!(is_valid, "switch {index} has nodes {nodes:?}, but its site has {}", site.node_links.len());
+            }
         }
         for site in self.site_pairs.iter().flat_map(|pair| pair.sites) {
             ensure!(site < self.sites.len(), "site_pairs names site {site}, but there are {} sites", self.sites.len());

@@ -30,6 +30,8 @@ pub struct ShareReport {
     /// When the sharer had written every piece to a socket once.
     pub source_finish_s: Option<f64>,
     pub sharer_copies: f64,
+    /// (sender, receiver, count) of the pieces that arrived, with duplicates and those for relays.
+    pub piece_counts: Vec<(usize, usize, u32)>,
 }
 
 /// The pieces of all files that one node relayed.
@@ -55,6 +57,8 @@ pub struct Report {
     /// The uplink and the downlink of each node, and of each site.
     pub node_links: Vec<[LinkReport; 2]>,
     pub site_links: Vec<[LinkReport; 2]>,
+    /// The same for the switches of all sites in order. A shared medium has only a downlink.
+    pub switch_links: Vec<[LinkReport; 2]>,
     pub message_count: usize,
     /// By node.
     pub relays: BTreeMap<usize, RelayReport>,

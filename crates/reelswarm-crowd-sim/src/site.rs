@@ -1,6 +1,6 @@
 //! The event loop of one site.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use reelswarm_proto::swarm::{TICK_INTERVAL, TrafficClass};
 
 use crate::daemon::{Context, Daemon, DaemonEvent};
 use crate::group::Group;
-use crate::network::{Network, NodeState};
+use crate::network::{Network, NodeState, PeerEvent};
 use crate::plan::{Environment, Plan};
 use crate::report::Report;
 use crate::schedule::Schedule;
@@ -27,6 +27,8 @@ pub struct SiteSimulation {
     /// Both have (node, file index).
     unfinished_fetches: BTreeSet<(usize, usize)>,
     unpublished_holders: Vec<(usize, usize)>,
+    /// For each node of the site, the pieces that it received, by (file index, sender).
+    piece_counts: Vec<BTreeMap<(usize, usize), u32>>,
 }
 
 impl SiteSimulation {
@@ -43,6 +45,7 @@ impl SiteSimulation {
             now: Duration::ZERO,
             unfinished_fetches: BTreeSet::new(),
             unpublished_holders: Vec::new(),
+            piece_counts: vec![BTreeMap::new(); nodes.len()],
         };
         nodes.for_each(|node| site.schedule_node(plan, node, rng));
         site
@@ -61,7 +64,7 @@ impl SiteSimulation {
             for (arrival_s, class) in job.into_iter().chain(replica_fetch) {
                 let delay_s = plan.environment.max_start_delay_ms / 1e3 * rng.random::<f64>();
                 push_event(arrival_s.max(share.start_s) + delay_s, DaemonEvent::Fetch { file_index, class });
-                self.unfinished_fetches.insert((node, file_index));
+                self.unfinished_fetches.extend((!plan.unawaited_nodes.contains(&node)).then_some((node, file_index)));
             }
         }
         for &(_, start_s, duration_s) in plan.sleeps.iter().filter(|sleep| sleep.0 == node) {
@@ -112,7 +115,11 @@ impl SiteSimulation {
                 }
                 self.daemons[node - self.first_node].handle_event(event, context);
             }
-            while let Some((node, peer, event)) = context.network.poll_peer_event() {
+            while let Some((node, peer, event)) = context.network.poll_peer_event(context.now_s) {
+                if let PeerEvent::Piece(header) = &event {
+                    let file_index = self.group.get_file_index(header.swarm_id);
+                    *self.piece_counts[node - self.first_node].entry((file_index, peer)).or_default() += 1;
+                }
                 self.daemons[node - self.first_node].handle_peer_event(peer, event, context);
             }
         }
@@ -129,6 +136,9 @@ impl SiteSimulation {
         }
         for (node, daemon) in (self.first_node..).zip(&self.daemons) {
             daemon.add_to_report(&self.group, self.network.get_node_state(node) == NodeState::Killed, report);
+            for (&(file_index, sender), &count) in &self.piece_counts[node - self.first_node] {
+                report.shares[file_index].piece_counts.push((sender, node, count));
+            }
         }
         self.network.router.add_to_report(report);
     }

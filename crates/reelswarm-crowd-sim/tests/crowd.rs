@@ -11,7 +11,7 @@ const SIZE_BYTES: u64 = 8_000_000;
 /// The testbed's scale `small` with half of its file, which has a bound of 11 s.
 fn create_plan_for(fetchers: impl IntoIterator<Item = usize>, seed: u64) -> Plan {
     let [node_link, wan] = [6.0, 12.0].map(|mbit_s| LinkRates { up_mbit_s: mbit_s, down_mbit_s: mbit_s });
-    let sites = vec![Site { wan, node_links: vec![node_link; 6], delay_ms: 0.0 }; 6];
+    let sites = vec![Site { wan, node_links: vec![node_link; 6], ..Site::default() }; 6];
     let arrivals_s = fetchers.into_iter().map(|node| (node, 0.0)).collect();
     let shares = vec![Share { size_bytes: SIZE_BYTES, arrivals_s, ..Share::default() }];
     Plan { seed, timeout_s: 390.0, sites, shares, ..Plan::default() }

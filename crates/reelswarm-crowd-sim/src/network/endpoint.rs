@@ -159,7 +159,7 @@ impl Endpoint {
     fn request_lanes(&mut self, context: &mut Context<'_>) -> bool {
         let (peer, now_s) = (self.peer_address.node, context.now_s);
         if self.lane_open_s.take_if(|open_s| now_s >= *open_s).is_some() {
-            let is_local = context.router.is_local(peer);
+            let is_local = context.router.group.has_same_label(self.address.node, peer);
             for _ in 0..count_additional_lanes(is_local, self.connections.len() - 1) {
                 self.add_connection(!is_local && context.environment.allows_bbr, context);
             }
@@ -174,7 +174,7 @@ impl Endpoint {
     fn flush_connection(&mut self, flow_index: usize, context: &mut Context<'_>) {
         let (connection, now_s) = (&mut self.connections[flow_index], context.now_s);
         let (node, peer) = (self.address.node, self.peer_address.node);
-        let is_local = context.router.is_local(peer);
+        let is_local = context.router.group.has_same_label(node, peer);
         let threshold_bytes = if flow_index == 0 { MAX_UNSENT_BYTES } else { get_max_unsent_lane_bytes(is_local) };
         let max_unsent_bytes = (threshold_bytes + threshold_bytes.min(SOCKET_BUFFER_BYTES)) as usize;
         loop {

@@ -27,6 +27,14 @@ impl Link {
         }
     }
 
+    /// Replaces the queue of the environment, unless `buffer_ms` is 0.
+    pub fn with_buffer(mut self, buffer_ms: f64) -> Self {
+        if buffer_ms > 0.0 {
+            (self.burst_s, self.buffer_s) = (MIN_BURST_BYTES * self.seconds_per_byte, buffer_ms / 1e3);
+        }
+        self
+    }
+
     pub fn is_full(&self, now_s: f64) -> bool {
         self.empty_s > now_s + self.buffer_s
     }

@@ -42,6 +42,9 @@ pub enum PacketKind {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Hop {
     Uplink,
+    /// Both have an index into the chain of switches from the site's router to the source, or to the destination.
+    SwitchUplink(u8),
+    SwitchDownlink(u8),
     SiteUplink,
     SitePair,
     SiteDownlink,

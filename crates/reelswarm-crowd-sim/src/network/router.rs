@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::link::Link;
 use super::packet::{Hop, Packet, PacketKind};
+use super::switches::Switches;
 use crate::group::Group;
 use crate::plan::{Environment, LinkRates, Plan};
 use crate::report::Report;
@@ -20,6 +21,8 @@ const HEADER_BYTES: usize = 66;
 const MAX_BATCH_S: f64 = 0.005;
 /// Holds the smallest piece with its headers.
 const MIN_BATCH_LIMIT_BYTES: usize = 17 << 10;
+/// A full queue drops single segments. In a batch of this many, the others cause a fast retransmission.
+const MIN_RECOVERABLE_SEGMENT_COUNT: usize = 4;
 
 /// The path from this site to one site.
 struct Path {
@@ -31,13 +34,14 @@ struct Path {
 pub struct Router {
     /// Packets for other sites, with the index of each site.
     pub outbound_packets: Vec<(usize, Box<Packet>)>,
-    group: Arc<Group>,
+    pub group: Arc<Group>,
     site_index: usize,
     first_node: usize,
     environment: Environment,
     /// Each is an uplink and a downlink.
     node_links: Vec<[Link; 2]>,
     site_links: [Link; 2],
+    switches: Switches,
     paths: Vec<Path>,
     schedule: Schedule<Box<Packet>>,
     rng: StdRng,
@@ -45,6 +49,7 @@ pub struct Router {
 
 impl Router {
     pub fn new(plan: &Plan, group: &Arc<Group>, site_index: usize, first_node: usize, rng: &mut StdRng) -> Self {
+        let site = &plan.sites[site_index];
         let create_links =
             |rates: &LinkRates| [rates.up_mbit_s, rates.down_mbit_s].map(|mbit_s| Link::new(mbit_s, &plan.environment));
         let paths = (0..plan.sites.len()).map(|index| plan.compute_path(site_index, index)).map(|pair| Path {
@@ -58,15 +63,16 @@ impl Router {
             site_index,
             first_node,
             environment: plan.environment,
-            node_links: plan.sites[site_index].node_links.iter().map(create_links).collect(),
-            site_links: create_links(&plan.sites[site_index].wan),
+            node_links: site.node_links.iter().map(create_links).collect(),
+            site_links: create_links(&site.wan).map(|link| link.with_buffer(site.buffer_ms)),
+            switches: Switches::new(site, first_node, &plan.environment),
             paths: paths.collect(),
             schedule: Schedule::default(),
             rng: StdRng::from_rng(rng),
         }
     }
 
-    pub fn is_local(&self, node: usize) -> bool {
+    fn is_local(&self, node: usize) -> bool {
         self.group.node_sites[node] == self.site_index
     }
 
@@ -77,6 +83,7 @@ impl Router {
 
     pub fn compute_max_batch_bytes(&self, node: usize, peer: usize) -> usize {
         let mut seconds_per_byte = self.node_links[node - self.first_node][0].seconds_per_byte;
+        seconds_per_byte = seconds_per_byte.max(self.switches.get_max_seconds_per_byte(node, peer));
         if !self.is_local(peer) {
             let path = &self.paths[self.group.node_sites[peer]];
             seconds_per_byte =
@@ -131,16 +138,16 @@ impl Router {
         let payload_bytes = batch.map_or(0, |batch| batch.range.len());
         let segment_count = if is_bulk { payload_bytes.div_ceil(self.environment.segment_bytes) } else { 1 };
         let destination_site = self.group.node_sites[packet.destination.node];
+        let (source, destination) = (packet.source.node, packet.destination.node);
         loop {
-            let (link, next_hop) = match packet.hop {
-                Hop::Uplink => (
-                    &mut self.node_links[packet.source.node - self.first_node][0],
-                    if destination_site == self.site_index { Hop::Downlink } else { Hop::SiteUplink },
-                ),
-                Hop::SiteUplink => (&mut self.site_links[0], Hop::SitePair),
-                Hop::SitePair => (&mut self.paths[destination_site].link, Hop::SiteDownlink),
-                Hop::SiteDownlink => (&mut self.site_links[1], Hop::Downlink),
-                Hop::Downlink => (&mut self.node_links[packet.destination.node - self.first_node][1], Hop::Delivery),
+            let link = match packet.hop {
+                Hop::Uplink => &mut self.node_links[source - self.first_node][0],
+                Hop::SwitchUplink(depth) => self.switches.get_uplink(source, depth),
+                Hop::SiteUplink => &mut self.site_links[0],
+                Hop::SitePair => &mut self.paths[destination_site].link,
+                Hop::SiteDownlink => &mut self.site_links[1],
+                Hop::SwitchDownlink(depth) => self.switches.get_downlink(destination, depth),
+                Hop::Downlink => &mut self.node_links[destination - self.first_node][1],
                 Hop::Delivery => return self.accept_packet(packet),
             };
             if is_bulk && link.seconds_per_byte > 0.0 && packet.head_s > now_s + 1e-6 {
@@ -149,14 +156,18 @@ impl Router {
             let may_drop = is_bulk || (self.environment.drops_messages && payload_bytes > 0);
             if may_drop && (packet.hop != Hop::Uplink || self.environment.drops_at_uplink) && link.is_full(now_s) {
                 link.report.drop_count += 1;
-                return self.drop_packet(packet, now_s);
+                if segment_count < MIN_RECOVERABLE_SEGMENT_COUNT || self.environment.drops_messages {
+                    return self.drop_packet(packet, now_s);
+                }
+                packet.batch.iter_mut().for_each(|batch| batch.has_lost_segment = true);
             }
             let (first_delay_s, last_delay_s) = link.queue_bytes(payload_bytes + segment_count * HEADER_BYTES, now_s);
             packet.tail_s = (packet.tail_s + first_delay_s).max(packet.head_s + last_delay_s);
             packet.head_s += first_delay_s;
-            let hop = std::mem::replace(&mut packet.hop, next_hop);
+            let hop = packet.hop;
+            packet.hop = self.switches.compute_next_hop(hop, source, destination);
             let Path { delay_s, loss_probability, .. } = self.paths[destination_site];
-            if matches!((hop, next_hop), (Hop::Uplink, Hop::Downlink) | (Hop::SitePair, _)) {
+            if hop == Hop::SitePair || (hop == Hop::Uplink && destination_site == self.site_index) {
                 packet.head_s += delay_s;
                 packet.tail_s += delay_s;
             }
@@ -179,5 +190,6 @@ impl Router {
         let get_reports = |links: &[Link; 2]| links.each_ref().map(|link| link.report);
         report.node_links.extend(self.node_links.iter().map(get_reports));
         report.site_links.push(get_reports(&self.site_links));
+        report.switch_links.extend(self.switches.iterate_links().map(get_reports));
     }
 }
