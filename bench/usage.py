@@ -40,8 +40,10 @@ def read_process_usage(pid: int) -> ProcessUsage:
 
 
 def read_host_ticks() -> tuple[int, int]:
-    """Returns (busy_ticks, total_ticks) of all cores."""
-    ticks = [int(value) for value in Path("/proc/stat").read_text().split()[1:9]]
+    """Returns (busy_ticks, total_ticks) of the cores that this process may use."""
+    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    rows = [row for row in map(str.split, Path("/proc/stat").read_text().splitlines()) if row[0] in names]
+    ticks = [sum(int(row[column]) for row in rows) for column in range(1, 9)]
     return sum(ticks) - ticks[3] - ticks[4], sum(ticks)
 
 

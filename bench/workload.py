@@ -53,7 +53,7 @@ class Workload(Timeline):
         return share
 
     def schedule_fetch(
-        self, host: Host, share: Share, arrival_s: float, prerequisite: Future[None] | None = None
+        self, host: Host, share: Share, arrival_s: float, prerequisite: Future[None] | None = None, priority: int = 0
     ) -> Fetch:
         """The fetcher arrives at `arrival_s`, or when `prerequisite` completes if that is later."""
 
@@ -62,6 +62,8 @@ class Workload(Timeline):
                 prerequisite.result()
                 fetch.arrival_s = self.get_elapsed_s()
             try:
+                if priority:
+                    self.queue_fetch(host, share, priority)
                 self.testbed.fetch_file(host, share.file_id.result(), share.source.path)
                 fetch.completion_s = self.get_elapsed_s()
             except RuntimeError:
@@ -71,6 +73,10 @@ class Workload(Timeline):
         share.fetches.append(fetch := Fetch(host, arrival_s))
         self.schedule_action(arrival_s, run_fetch)
         return fetch
+
+    def queue_fetch(self, host: Host, share: Share, priority: int) -> None:
+        output_path = self.testbed.get_output_path(host, share.source.path)
+        self.testbed.get_cluster().queue_fetch(host, share.file_id.result(), output_path, priority)
 
     def schedule_sleep(self, sleep: Sleep) -> None:
         def run_sleep() -> None:

@@ -10,12 +10,13 @@ from functools import partial
 from random import Random
 
 from bench.network import UNLIMITED_LINK, Link, Site, Switch
-from bench.studio.description import OTHER_SHARES, RateLimits, Sleep, Studio
+from bench.studio.description import OTHER_SHARES, Partition, RateLimits, Sleep, Studio
 from bench.studio.generator import CUT_PRIORITY
 from bench.studio.scale import StudioScale
 
 SHALLOW_BUFFER_MS = 3
 HOME_REGION_COUNT = 4
+FRAME_BYTES = 4000
 # 72 MB has pieces of 64 KiB, which use lanes.
 REAL_SCALE = StudioScale(20, 72)
 SIMULATED_SCALE = StudioScale(1000, 4000)
@@ -54,6 +55,12 @@ def build_switches(
             Switch(scale.create_link(uplink_factor), [*range(first, first + port_count)], None, buffer_ms)
         )
     return create_crowd([site], round(0.85 * len(site.node_links)) - 1, scale, rng)
+
+
+def build_small_site(scale: StudioScale, rng: Random, port_buffer_ms: float = 0) -> Studio:
+    return create_crowd(
+        [Site(UNLIMITED_LINK, [scale.create_link()] * 16, port_buffer_ms=port_buffer_ms)], 15, scale, rng
+    )
 
 
 def build_labelled_switches(scale: StudioScale, rng: Random) -> Studio:
@@ -221,9 +228,51 @@ def build_sleepers(scale: StudioScale, rng: Random) -> Studio:
     return studio
 
 
-def build_sharer_sleep(scale: StudioScale, rng: Random) -> Studio:
+def build_frozen_members(scale: StudioScale, rng: Random) -> Studio:
+    """Five times, six of the fetchers are frozen for 0.13."""
     studio = build_sites(scale, rng)
+    fetchers = [*studio.shares[0].arrivals_s][:18]
+    studio.classes, studio.sleep_kinds = dict.fromkeys(fetchers, "frozen"), dict.fromkeys(fetchers, "freeze")
+    for index in range(5):
+        start_s = (0.13 + 0.2 * index) * scale.bound_s
+        studio.sleeps += [Sleep(node, start_s, 0.13 * scale.bound_s) for node in fetchers[index % 3 :: 3]]
+    return studio
+
+
+def build_partition(scale: StudioScale, rng: Random) -> Studio:
+    studio = build_sites(scale, rng)
+    site_index = (studio.list_node_sites()[studio.shares[0].sharer] + 1) % 3
+    studio.classes = dict.fromkeys(studio.list_site_nodes(site_index), "partitioned")
+    studio.partitions.append(Partition(site_index, 0.3 * scale.bound_s, 0.4 * scale.bound_s))
+    return studio
+
+
+def build_old_file(scale: StudioScale, rng: Random) -> Studio:
+    """The crowd arrives when the file is saved."""
+    studio = build_sites(scale, rng)
+    studio.shares[0].arrivals_s = dict.fromkeys(studio.shares[0].arrivals_s, 1.5 * scale.bound_s)
+    return studio
+
+
+def build_frames(scale: StudioScale, rng: Random) -> Studio:
+    studio = create_crowd(scale.create_sites(1, 12, 0), 8, scale, rng)
+    studio.shares[0].frame_count = scale.size_bytes // FRAME_BYTES
+    return studio
+
+
+def build_sharer_outage(scale: StudioScale, rng: Random, kind: str) -> Studio:
+    studio = build_sites(scale, rng)
+    studio.sleep_kinds[studio.shares[0].sharer] = kind
     studio.sleeps.append(Sleep(studio.shares[0].sharer, 0.6 * scale.bound_s, scale.bound_s))
+    return studio
+
+
+def build_restart_during_sealing(scale: StudioScale, rng: Random) -> Studio:
+    """The sharer's disk has 1.2, so it is still sealing when its daemon restarts."""
+    studio = build_sites(scale, rng, 8, 18)
+    sharer = studio.shares[0].sharer
+    studio.disks_mib_s[sharer], studio.sleep_kinds[sharer] = scale.compute_disk_mib_s(1.2), "restart"
+    studio.sleeps.append(Sleep(sharer, 0.7 * scale.bound_s, 0.01))
     return studio
 
 
@@ -266,6 +315,8 @@ def create_narrow_case(build: Callable[[StudioScale, Random], Studio]) -> Case:
 
 CASES: dict[str, Case] = {
     "flat": Case(partial(build_switches, uplink_factor=0)),
+    "flat-small": Case(build_small_site, StudioScale(200, 500)),
+    "flat-shallow": Case(partial(build_small_site, port_buffer_ms=2), StudioScale(200, 500)),
     "flat-sites": Case(build_sites),
     "flat-idle": Case(partial(build_sites, node_count=40, fetcher_count=48)),
     "switches": Case(build_switches),
@@ -301,10 +352,15 @@ CASES: dict[str, Case] = {
     "homes-slow": Case(partial(build_homes, count=20, factors=(0.15, 0.6))),
     "sharer-unreachable": Case(build_home_sharer),
     "sharer-reachable": Case(partial(build_home_sharer, is_firewalled=False)),
-    "sharer-sleep": Case(build_sharer_sleep),
+    **{f"sharer-{kind}": Case(partial(build_sharer_outage, kind=kind)) for kind in ("sleep", "freeze", "restart")},
+    "sharer-restart-sealing": Case(build_restart_during_sealing),
     "firewalls": Case(build_firewalls),
     "late": Case(build_late),
     "sleepers": Case(build_sleepers),
+    "frozen": Case(build_frozen_members),
+    "partition": Case(build_partition),
+    "old-file": Case(build_old_file),
+    "frames": Case(build_frames, StudioScale(80, 400)),
     "slow-disks": Case(build_slow_disks),
     "overlapping": Case(build_overlapping_crowds),
     "busy-members": Case(build_busy_members, StudioScale(12.5, 72)),

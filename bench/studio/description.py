@@ -19,6 +19,14 @@ class Sleep(NamedTuple):
     duration_s: float
 
 
+class Partition(NamedTuple):
+    """One site is cut off from all others."""
+
+    site_index: int
+    start_s: float
+    duration_s: float
+
+
 @dataclass
 class PlannedShare:
     sharer: int
@@ -30,6 +38,8 @@ class PlannedShare:
     priority: int = 0
     # Shares with one name are reported together.
     name: str = "cut"
+    # A directory of this many files instead of one file. Not simulated.
+    frame_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -38,6 +48,10 @@ class RateLimits:
 
     lan_mbit_s: float = 0
     wan_mbit_s: float = 0
+
+    def format_config_lines(self) -> list[str]:
+        rates = {"lan": self.lan_mbit_s, "wan": self.wan_mbit_s}
+        return [f'{name}_rate_limit = "{mbit_s:.4f} Mbit/s"' for name, mbit_s in rates.items() if mbit_s]
 
 
 @dataclass
@@ -54,6 +68,10 @@ class Studio:
     # They accept no inbound connection.
     firewalled_nodes: list[int] = field(default_factory=list)
     sleeps: list[Sleep] = field(default_factory=list)
+    # By node: "freeze" if its kernel still answers during its sleeps, or "restart" if they begin with SIGKILL.
+    # The simulator treats both as sleep.
+    sleep_kinds: dict[int, str] = field(default_factory=dict)
+    partitions: list[Partition] = field(default_factory=list)
     # The node and the time of each SIGKILL.
     kills: list[tuple[int, float]] = field(default_factory=list)
     # By node: the name under which its fetches are reported, if that is not `DEFAULT_CLASS`.
@@ -76,6 +94,16 @@ class Studio:
 
     def get_class(self, node: int) -> str:
         return self.classes.get(node, DEFAULT_CLASS)
+
+    def list_outages(self, node: int) -> list[tuple[float, float]]:
+        """Returns the start and the end of each sleep of `node`, and of each partition of its site."""
+        intervals = [(start_s, duration_s) for index, start_s, duration_s in self.sleeps if index == node]
+        intervals += [
+            (start_s, duration_s)
+            for index, start_s, duration_s in self.partitions
+            if node in self.list_site_nodes(index)
+        ]
+        return [(start_s, start_s + duration_s) for start_s, duration_s in intervals]
 
     def is_awaited(self, node: int) -> bool:
         return self.get_class(node) not in self.unawaited_classes and all(node != kill[0] for kill in self.kills)

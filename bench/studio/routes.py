@@ -40,6 +40,9 @@ class Routes:
                 self._up_hops.append(up_hops)
                 self._down_hops.append(down_hops)
 
+    def collect_hops(self) -> set[Hop]:
+        return {hop for hops in self._up_hops + self._down_hops for hop in hops}
+
     def list_up_hops(self, node: int) -> list[Hop]:
         return self._up_hops[node]
 

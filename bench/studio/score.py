@@ -34,8 +34,8 @@ def list_fetches(studio: Studio, outcomes: list[ShareOutcome]) -> list[Result]:
     node_sites, fetches = studio.list_node_sites(), []
     for share, outcome, bounds_s in zip(studio.shares, outcomes, compute_bounds(studio), strict=True):
         for node in filter(studio.is_awaited, share.arrivals_s):
-            sleeps = [(start_s, start_s + duration_s) for host, start_s, duration_s in studio.sleeps if host == node]
-            duration_s = compute_awake_s(share.arrivals_s[node], outcome.completions_s.get(node, math.inf), sleeps)
+            completion_s = outcome.completions_s.get(node, math.inf)
+            duration_s = compute_awake_s(share.arrivals_s[node], completion_s, studio.list_outages(node))
             record = {"share": share.name, "node": node, "site": node_sites[node], "class": studio.get_class(node)}
             fetches.append(record | {"bound_s": bounds_s[node], "ratio": duration_s / bounds_s[node]})
     return fetches

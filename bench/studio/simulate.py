@@ -46,6 +46,7 @@ def create_parser() -> argparse.ArgumentParser:
     add_simulator_options(parser)
     parser.add_argument("studios", nargs="+", help=f"names or glob patterns of: {', '.join(STUDIO_NAMES)}")
     add_studio_options(parser)
+    parser.add_argument("--real-scale", action="store_true", help="use the rates and sizes of `bench.studio.run`")
     parser.add_argument("--jobs", type=int, default=4, help="simulator processes at a time")
     parser.add_argument("--json", action="store_true", help="print JSON lines")
     parser.add_argument("--details", type=Path, metavar="DIR", help="write each plan, report and list of fetches")
@@ -56,7 +57,7 @@ def build_plan(studio: Studio, seed: int, timeout_s: float) -> Result:
     """Returns the simulator's input, without its environment."""
     fields = dataclasses.asdict(studio)
     names = ("sites", "site_pairs", "site_labels", "rate_limits", "firewalled_nodes", "shares", "sleeps", "kills")
-    return {name: fields[name] for name in names} | {
+    return {name: fields[name] for name in (*names, "partitions")} | {
         "seed": seed,
         "timeout_s": timeout_s,
         "unawaited_nodes": [
@@ -84,7 +85,7 @@ def read_outcome(routes: Routes, report: Result) -> ShareOutcome:
 
 
 def simulate_studio(arguments: argparse.Namespace, name: str, seed: int) -> Result:
-    studio, start_s = build_studio(arguments, name, seed, is_simulated=True), time.monotonic()
+    studio, start_s = build_studio(arguments, name, seed, is_simulated=not arguments.real_scale), time.monotonic()
     timeout_s = max(
         share.arrivals_s[node] + TIMEOUT_RATIO * bound_s
         for share, bounds_s in zip(studio.shares, compute_bounds(studio), strict=True)

@@ -40,6 +40,8 @@ pub struct Site {
     /// The queue of each direction of that link. 0 selects that of the environment.
     pub buffer_ms: f64,
     pub switches: Vec<Switch>,
+    /// The queue in front of each node's downlink. 0 selects that of the environment.
+    pub port_buffer_ms: f64,
 }
 
 /// The configured `lan_rate_limit` and `wan_rate_limit` of a daemon.
@@ -160,6 +162,8 @@ pub struct Plan {
     pub shares: Vec<Share>,
     /// (node, start, duration).
     pub sleeps: Vec<(usize, f64, f64)>,
+    /// (site, start, duration) for which a site is cut off from all others.
+    pub partitions: Vec<(usize, f64, f64)>,
     /// (node, time).
     pub kills: Vec<(usize, f64)>,
 }
@@ -187,8 +191,9 @@ impl Plan {
                 ensure!(is_valid, "switch {index} has nodes {nodes:?}, but its site has {}", site.node_links.len());
             }
         }
-        for site in self.site_pairs.iter().flat_map(|pair| pair.sites) {
-            ensure!(site < self.sites.len(), "site_pairs names site {site}, but there are {} sites", self.sites.len());
+        let partitioned_sites = self.partitions.iter().map(|partition| partition.0);
+        for site in self.site_pairs.iter().flat_map(|pair| pair.sites).chain(partitioned_sites) {
+            ensure!(site < self.sites.len(), "the plan names site {site}, but there are {} sites", self.sites.len());
         }
         Ok(())
     }

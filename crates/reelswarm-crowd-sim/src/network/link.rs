@@ -5,6 +5,7 @@ use crate::report::LinkReport;
 
 const MIN_BURST_BYTES: f64 = 16_384.0;
 const MIN_BUFFER_BYTES: f64 = 196_608.0;
+const MIN_SHALLOW_BUFFER_BYTES: f64 = 22_500.0;
 
 pub struct Link {
     pub report: LinkReport,
@@ -30,7 +31,10 @@ impl Link {
     /// Replaces the queue of the environment, unless `buffer_ms` is 0.
     pub fn with_buffer(mut self, buffer_ms: f64) -> Self {
         if buffer_ms > 0.0 {
-            (self.burst_s, self.buffer_s) = (MIN_BURST_BYTES * self.seconds_per_byte, buffer_ms / 1e3);
+            (self.burst_s, self.buffer_s) = (
+                MIN_BURST_BYTES * self.seconds_per_byte,
+                (MIN_SHALLOW_BUFFER_BYTES * self.seconds_per_byte).max(buffer_ms / 1e3),
+            );
         }
         self
     }

@@ -1,5 +1,6 @@
 //! Moves packets over the links of one site.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ struct Path {
     link: Link,
     delay_s: f64,
     loss_probability: f64,
+    /// The times in which one of the two sites is cut off.
+    partitions: Vec<Range<f64>>,
 }
 
 pub struct Router {
@@ -52,18 +55,32 @@ impl Router {
         let site = &plan.sites[site_index];
         let create_links =
             |rates: &LinkRates| [rates.up_mbit_s, rates.down_mbit_s].map(|mbit_s| Link::new(mbit_s, &plan.environment));
-        let paths = (0..plan.sites.len()).map(|index| plan.compute_path(site_index, index)).map(|pair| Path {
-            link: Link::new(pair.mbit_s, &plan.environment),
-            delay_s: pair.round_trip_ms / 2e3,
-            loss_probability: pair.loss_percent / 100.0,
-        });
+        let paths =
+            (0..plan.sites.len()).map(|index| (index, plan.compute_path(site_index, index))).map(|(index, pair)| {
+                Path {
+                    partitions: plan
+                        .partitions
+                        .iter()
+                        .filter(|partition| [site_index, index].contains(&partition.0))
+                        .map(|(_, start_s, duration_s)| *start_s..start_s + duration_s)
+                        .collect(),
+                    link: Link::new(pair.mbit_s, &plan.environment),
+                    delay_s: pair.round_trip_ms / 2e3,
+                    loss_probability: pair.loss_percent / 100.0,
+                }
+            });
         Self {
             outbound_packets: Vec::new(),
             group: group.clone(),
             site_index,
             first_node,
             environment: plan.environment,
-            node_links: site.node_links.iter().map(create_links).collect(),
+            node_links: site
+                .node_links
+                .iter()
+                .map(create_links)
+                .map(|[uplink, downlink]| [uplink, downlink.with_buffer(site.port_buffer_ms)])
+                .collect(),
             site_links: create_links(&site.wan).map(|link| link.with_buffer(site.buffer_ms)),
             switches: Switches::new(site, first_node, &plan.environment),
             paths: paths.collect(),
@@ -172,6 +189,11 @@ impl Router {
                 packet.tail_s += delay_s;
             }
             if hop == Hop::SitePair {
+                if payload_bytes > 0
+                    && self.paths[destination_site].partitions.iter().any(|range| range.contains(&now_s))
+                {
+                    return self.drop_packet(packet, now_s);
+                }
                 let is_lossy = payload_bytes > 0 && loss_probability > 0.0;
                 if is_lossy && !self.rng.random_bool((1.0 - loss_probability).powi(segment_count as i32)) {
                     if segment_count == 1 {
