@@ -234,9 +234,11 @@ impl Coordinator {
     fn send_assignment(&mut self, device: DeviceId, neighbours: Option<Vec<DeviceId>>, context: &mut Context<'_>) {
         let (stripes, fetcher_count) = (self.get_stripes(device), self.fetcher_count());
         let Some(fetcher) = self.fetchers.get_mut(&device) else { return };
-        let own_stripes = || (0..STRIPE_COUNT).filter(|stripe| stripes.contains_piece(*stripe as u32));
-        let importers: BTreeSet<DeviceId> =
-            self.remote_tables.values().flat_map(|table| own_stripes().map(|stripe| table.importers[stripe])).collect();
+        let importers: BTreeSet<DeviceId> = self
+            .remote_tables
+            .values()
+            .flat_map(|table| stripes.iterate_indexes().map(|stripe| table.importers[stripe]))
+            .collect();
         let mut peers: Vec<DeviceId> = importers.difference(&fetcher.sent_importers).copied().collect();
         if neighbours.is_none() && peers.is_empty() && stripes == fetcher.sent_stripes {
             return;

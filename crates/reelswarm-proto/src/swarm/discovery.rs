@@ -13,8 +13,8 @@ use super::Context;
 use super::delta::DeltaMode;
 use super::direct_import::{DirectImport, MAX_IMPORT_DELAY};
 use super::exchange::Exchange;
+use super::import_fitness::{ImportFitness, MIN_IMPORT_WEIGHT};
 use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
-use super::meter::RateMeter;
 use super::peer::Peer;
 use super::piece_set::Stripes;
 use super::relay_roster::MIN_FETCHER_COUNT;
@@ -29,14 +29,6 @@ const MAX_ASSIGNED_PEER_COUNT: usize = 96;
 pub const IMPORTER_ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 /// The other fetchers of a site announce this many times a second in all.
 const SITE_ANNOUNCES_PER_SECOND: u32 = 8;
-/// A fetcher keeps up with its site above this fraction of the leading peer's rate.
-const MIN_RELATIVE_RATE: f64 = 0.75;
-/// Of a fetcher that should import only if no other can.
-const MIN_IMPORT_WEIGHT: u8 = 5;
-/// Added to both rates, in pieces per second, so that a fetcher is not judged by a few pieces.
-const RATE_TOLERANCE: f64 = 10.0;
-/// The weight of one tick in `relative_rate`.
-const RELATIVE_RATE_GAIN: f64 = 0.04;
 /// How long a fetcher waits for its first assignment. A file with few holders waits longer, since
 /// a crowd that dialed them would take their uplinks from the first pieces.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(90);
@@ -66,10 +58,7 @@ pub struct Discovery {
     fetcher_count: u32,
     last_announce_time: Option<Duration>,
     announced_weight: u8,
-    /// This device's download rate over that of its leading peer.
-    relative_rate: f64,
-    /// The number of pieces of this device and of the peer that has most, each with its rate of change.
-    progress: [(u32, RateMeter); 2],
+    fitness: ImportFitness,
     /// This fetcher's position, from 0 to 1, in the order in which a stalled site starts to import.
     stall_rank: f64,
     last_stall_time: Duration,
@@ -102,8 +91,7 @@ impl Discovery {
             fetcher_count: 1,
             last_announce_time: None,
             announced_weight: MAX_IMPORT_WEIGHT,
-            relative_rate: 1.0,
-            progress: Default::default(),
+            fitness: ImportFitness::new(),
             stall_rank: context.rng.random(),
             last_stall_time: context.now,
             stall_duration: 2 * STALL_TIMEOUT,
@@ -229,32 +217,16 @@ impl Discovery {
             && missing_bytes > MIN_RELAYED_SECONDS * context.downlink.rate().get_peak_rate(context.now)
     }
 
-    /// Returns how well this device keeps up with its site. A slow link, a slow disk and other transfers all lower it.
-    /// It is 0 if the device would relay nothing worth a dial to another site.
+    /// Returns 0 if the device would relay nothing worth a dial to another site.
     fn measure_import_weight(&mut self, exchange: &Exchange, context: &Context<'_>) -> u8 {
-        let (now, own_count) = (context.now, exchange.stored_pieces.len());
-        let fetchers = exchange.peers.iter().filter(|peer| !peer.is_source);
-        let leading_count = fetchers.map(|peer| peer.pieces.len()).fold(own_count, u32::max);
-        for ((previous_count, rate), count) in self.progress.iter_mut().zip([own_count, leading_count]) {
-            rate.add_amount(count.saturating_sub(std::mem::replace(previous_count, count)).into(), now);
-        }
-        let [own_rate, leading_rate] = self.progress.map(|(_, rate)| rate.get_rate(now) + RATE_TOLERANCE);
-        // A device that is merely starved by a slow neighbour has to import more, not less.
-        let is_bottleneck =
-            context.downlink.is_saturated(exchange.layout.piece_bytes() as f64, now) || exchange.is_storage_behind();
-        let sample = if is_bottleneck { (own_rate / leading_rate).min(1.2) } else { 1.0 };
-        self.relative_rate += RELATIVE_RATE_GAIN * (sample - self.relative_rate);
-        match self.relative_rate {
+        match self.fitness.measure_weight(exchange, self.assigned_stripes.unwrap_or_default(), context) {
             _ if exchange.has_slow_uplink => 0,
             // With a weight, its site asks for the importers of the other sites, which relieve the sharer.
             _ if exchange.is_partial() => self.is_scarce.into(),
             _ if exchange.layout.piece_count() == 1 => 0,
             _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
             _ if exchange.delta_mode == DeltaMode::LackingBase => MIN_IMPORT_WEIGHT,
-            ratio if ratio < MIN_RELATIVE_RATE => {
-                ((f64::from(MAX_IMPORT_WEIGHT) * ratio.powi(4)) as u8).max(MIN_IMPORT_WEIGHT)
-            }
-            _ => MAX_IMPORT_WEIGHT,
+            weight => weight,
         }
     }
 

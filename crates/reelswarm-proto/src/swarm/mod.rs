@@ -13,6 +13,7 @@ mod direct_import;
 mod discovery;
 mod download;
 mod exchange;
+mod import_fitness;
 mod link_scheduler;
 mod log_precedence;
 mod message;

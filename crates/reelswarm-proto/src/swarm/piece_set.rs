@@ -19,6 +19,10 @@ impl Stripes {
         self.0 >> (index as usize % STRIPE_COUNT) & 1 == 1
     }
 
+    pub fn iterate_indexes(self) -> impl Iterator<Item = usize> {
+        (0..STRIPE_COUNT).filter(move |stripe| self.contains_piece(*stripe as u32))
+    }
+
     /// The bits of any word of a [`PieceSet`] that belong to these stripes.
     pub fn word_mask(self) -> u64 {
         u64::from_le_bytes([self.0; 8])
@@ -53,6 +57,10 @@ impl PieceSet {
 
     pub fn len(&self) -> u32 {
         self.len
+    }
+
+    pub fn count_pieces(&self, stripes: Stripes) -> u32 {
+        self.iterate_words(stripes).map(u64::count_ones).sum()
     }
 
     pub fn contains(&self, index: u32) -> bool {
