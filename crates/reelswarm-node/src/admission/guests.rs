@@ -98,40 +98,40 @@ impl Control {
             | GuestMessage::AnnounceRemoval { .. } => {
                 unreachable!("`serve_guests` answers it with another type of reply")
             }
-            GuestMessage::QueryReinstatement => {
-                let replica = self.lock_replica();
-                let proof = replica.log().is_current(peer).then(|| replica.log().list_removal_proof(peer));
+            GuestMessage::QueryReinstatement => self.read_log(|log| {
+                let proof = log.is_current(peer).then(|| log.list_removal_proof(peer));
                 Ok(proof.into_iter().flatten().collect())
-            }
+            }),
         }
     }
 
     fn select_join_contacts(&self, joiner: DeviceId, site: &str) -> EntryList {
-        let replica = self.lock_replica();
-        let selector = ContactSelector::new(replica.log(), joiner);
-        let is_small_group = replica.log().current_device_count() <= MAX_SMALL_GROUP_DEVICE_COUNT;
-        let is_fallback = |device_id, info: &DeviceInfo| {
-            info.site != site && replica.synchronizer().get_presence(device_id) == Presence::Reachable
-        };
-        // Every joiner that knew this device would make it serve a share of all first synchronizations.
-        let needs_inviter = !selector.has_candidate(is_fallback);
-        selector
-            .select_nearest(usize::MAX, |device_id, _| {
-                is_small_group || (needs_inviter && device_id == self.device_id())
-            })
-            .select_nearest(JOIN_SITE_CONTACT_COUNT, |device_id, info| {
-                info.site == site && device_id != self.device_id()
-            })
-            .select_nearest(JOIN_REACHABLE_CONTACT_COUNT, is_fallback)
-            .select_nearest(JOIN_STORAGE_CONTACT_COUNT, |_, info| info.is_storage)
-            .collect_entries()
+        self.read_replica(|replica| {
+            let selector = ContactSelector::new(replica.log(), joiner);
+            let is_small_group = replica.log().current_device_count() <= MAX_SMALL_GROUP_DEVICE_COUNT;
+            let is_fallback = |device_id, info: &DeviceInfo| {
+                info.site != site && replica.synchronizer().get_presence(device_id) == Presence::Reachable
+            };
+            // Every joiner that knew this device would make it serve a share of all first synchronizations.
+            let needs_inviter = !selector.has_candidate(is_fallback);
+            selector
+                .select_nearest(usize::MAX, |device_id, _| {
+                    is_small_group || (needs_inviter && device_id == self.device_id())
+                })
+                .select_nearest(JOIN_SITE_CONTACT_COUNT, |device_id, info| {
+                    info.site == site && device_id != self.device_id()
+                })
+                .select_nearest(JOIN_REACHABLE_CONTACT_COUNT, is_fallback)
+                .select_nearest(JOIN_STORAGE_CONTACT_COUNT, |_, info| info.is_storage)
+                .collect_entries()
+        })
     }
 
     async fn accept_credentials(&self, peer: DeviceId, entries: EntryList) -> GuestReply {
         if entries.len() > MAX_PRESENTED_ENTRY_COUNT {
             return Err(refuse_guest("the admission chain is too long"));
         }
-        if self.lock_replica().log().is_removed(peer) {
+        if self.read_log(|log| log.is_removed(peer)) {
             accept_reinstatement(self, peer, entries.clone()).await?;
         }
         let group_id = self.0.group_id;
@@ -140,19 +140,18 @@ impl Control {
             return Err(refuse_guest("the entries do not admit the sender"));
         }
 
-        let replica = self.lock_replica();
-        let log = replica.log();
         let mut new_entries: Vec<_> = list_credentials(&presented_log, peer).collect();
-        new_entries.retain(|entry| !log.contains_entry(entry.id()));
-        // A removed admin can sign any number of admissions. They are void, and storing them would only fill disks.
-        if let Some(removed_id) =
-            new_entries.iter().map(|entry| entry.author()).chain([peer]).find(|id| log.is_removed(*id))
-        {
-            return Ok(log.list_removal_proof(removed_id).into_iter().collect());
+        let removal_proof = self.read_log(|log| {
+            new_entries.retain(|entry| !log.contains_entry(entry.id()));
+            // A removed admin can sign any number of admissions. They are void, and storing them would only fill disks.
+            let removed_id =
+                new_entries.iter().map(|entry| entry.author()).chain([peer]).find(|id| log.is_removed(*id))?;
+            Some(log.list_removal_proof(removed_id).into_iter().collect())
+        });
+        if removal_proof.is_none() {
+            self.receive_entries(new_entries.into_iter().collect());
         }
-        drop(replica);
-        self.receive_entries(new_entries.into_iter().collect());
-        Ok(EntryList::default())
+        Ok(removal_proof.unwrap_or_default())
     }
 
     /// The replica verifies `entries` under its lock, so the excess over `MAX_PRESENTED_ENTRY_COUNT` is dropped. A removal
@@ -174,7 +173,7 @@ impl Control {
         peer: DeviceId,
         message: GuestMessage,
     ) -> Result<R, NodeError> {
-        let addresses = self.lock_replica().log().get_last_device_info(peer).map(|info| info.addresses.clone());
+        let addresses = self.read_log(|log| log.get_last_device_info(peer).map(|info| info.addresses.clone()));
         let addresses = addresses.unwrap_or_default();
         let reply = match self.0.transport.get().and_then(WeakTransport::upgrade) {
             Some(transport) => transport.request_as_guest(&addresses, peer, &message.encode()).await,
@@ -203,9 +202,10 @@ pub(crate) async fn accept_reinstatement(
     run_blocking(move || {
         let mut entries = proof.verify(group_id).map_err(NodeError::other)?;
         for author_id in BTreeSet::from_iter(entries.iter().map(|entry| entry.author()).chain([device_id])) {
-            let replica = control.lock_replica();
-            entries.extend(replica.log().list_admission_chain(author_id));
-            entries.extend(replica.log().list_removal_proof(author_id));
+            control.read_log(|log| {
+                entries.extend(log.list_admission_chain(author_id));
+                entries.extend(log.list_removal_proof(author_id));
+            })
         }
         let log = Log::load(group_id, entries);
         if log.is_current(device_id) {
@@ -242,14 +242,14 @@ impl Presenter {
 }
 
 async fn run_presentation(control: Control, peer: DeviceId) {
-    let credentials = {
-        let (replica, own_id) = (control.lock_replica(), control.device_id());
+    let own_id = control.device_id();
+    let credentials = control.read_replica(|replica| {
         let reinstatement = (!replica.is_removed()).then(|| replica.log().list_removal_proof(own_id));
         let entries = list_credentials(replica.log(), own_id).chain(reinstatement.into_iter().flatten());
         let entries = EntryList::from_iter(entries.take(MAX_PRESENTED_ENTRY_COUNT));
         // The admission chain suffices for a peer to answer with this device's removal.
         if entries.fits_guest_request() { entries } else { list_credentials(replica.log(), own_id).collect() }
-    };
+    });
     match control.send_guest_message(peer, GuestMessage::Present(credentials)).await {
         // The replica verifies the proof, so a peer cannot make this device believe in a removal that nobody signed.
         Ok(removal_proof) => control.receive_entries(removal_proof),

@@ -51,15 +51,17 @@ async fn poll_devices(control: &Control) {
 /// Draws an admin's device, a storage device and two of any kind. The first two kinds are few and every suspended device
 /// asks them, so the news takes a few rounds in a group of any size.
 fn select_devices(control: &Control) -> BTreeSet<DeviceId> {
-    let (replica, rng) = (control.lock_replica(), &mut rand::rng());
-    let log = replica.log();
-    let device_ids = log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| *id != control.device_id());
-    let devices: Vec<_> = device_ids.filter_map(|id| Some((id, log.get_last_device_info(id)?))).collect();
-    let is_admin = |id| log.get_device(id).is_some_and(|device| device.is_current && device.role == Role::Admin);
-    let mut selection = devices.iter().sample(rng, 2);
-    selection.extend(devices.iter().filter(|(id, _)| is_admin(*id)).choose(rng));
-    selection.extend(devices.iter().filter(|(_, info)| info.is_storage).choose(rng));
-    selection.into_iter().map(|(device_id, _)| *device_id).collect()
+    let rng = &mut rand::rng();
+    control.read_log(|log| {
+        let device_ids =
+            log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| *id != control.device_id());
+        let devices: Vec<_> = device_ids.filter_map(|id| Some((id, log.get_last_device_info(id)?))).collect();
+        let is_admin = |id| log.get_device(id).is_some_and(|device| device.is_current && device.role == Role::Admin);
+        let mut selection = devices.iter().sample(rng, 2);
+        selection.extend(devices.iter().filter(|(id, _)| is_admin(*id)).choose(rng));
+        selection.extend(devices.iter().filter(|(_, info)| info.is_storage).choose(rng));
+        selection.into_iter().map(|(device_id, _)| *device_id).collect()
+    })
 }
 
 async fn request_reinstatement(control: Control, peer: DeviceId) -> Result<(), NodeError> {

@@ -16,7 +16,7 @@ impl Control {
     /// Reads the root key at `path`. Without one, returns the key in the data directory unless this device is removed.
     pub(crate) async fn load_root_key(&self, path: Option<&Path>) -> Result<Option<Arc<SigningKey>>, NodeError> {
         if let Some(path) = path.map(Path::to_owned) {
-            let root_id = self.lock_replica().log().root_id();
+            let root_id = self.read_log(|log| log.root_id());
             return Ok(Some(Arc::new(run_blocking(move || read_group_root_key(&path, root_id)).await?)));
         }
         if self.is_removed() {

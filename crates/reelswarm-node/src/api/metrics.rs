@@ -53,10 +53,8 @@ pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeEr
     let jobs = services.jobs.list_jobs().await?;
     let (status, transfers) = (get_status(services, GetStatus {}).await?, services.transfers.list_progress());
     let traffic = services.transport.get_statistics();
-    let (entry_count, pending_count) = {
-        let replica = services.control.lock_replica();
-        (replica.log().entry_count(), replica.list_pending_shares().len())
-    };
+    let (entry_count, pending_count) =
+        services.control.read_replica(|replica| (replica.log().entry_count(), replica.list_pending_shares().len()));
     let mut text = String::new();
 
     let counts = [

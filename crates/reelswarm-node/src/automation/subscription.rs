@@ -9,7 +9,6 @@ use std::fs::{self, File as StateFile};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use parking_lot::MutexGuard;
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{File, FileState, MemberId, ShareRange, ShareRanges};
 use reelswarm_store::{LinkPolicy, compute_content_digest};
@@ -29,8 +28,6 @@ use crate::local_path::LocalPath;
 use crate::replica::{Freshness, IndexEvent};
 use crate::text::TagFilter;
 
-/// A scan decodes this many files per acquisition of the replica lock, so that it does not delay gossip or transfers.
-const SCAN_BATCH_LENGTH: usize = 256;
 /// `waiting_reason` names at most this many sharers. `missing_keys` has all of them.
 const MAX_REPORTED_SHARER_COUNT: usize = 5;
 
@@ -161,7 +158,7 @@ async fn forget_undelivered_files(
         if job.should_retry
             && job.digest.is_none()
             && job.state != JobState::Cancelled
-            && !is_fetchable(control.lock_replica().log().get_file_state(job.file_id))
+            && !is_fetchable(control.read_log(|log| log.get_file_state(job.file_id)))
         {
             state.handled_ids.remove(&job.file_id);
         }
@@ -220,7 +217,7 @@ impl Subscription {
         forget_undelivered_files(self, context, &mut state).await?;
         let stored_count = state.handled_ids.len();
         let state = run_blocking(move || {
-            state.compact_ids(|file_id| control.lock_replica().log().is_permanently_retracted(*file_id));
+            state.compact_ids(|file_id| control.read_log(|log| log.is_permanently_retracted(*file_id)));
             Ok::<_, NodeError>(state)
         })
         .await?;
@@ -237,16 +234,14 @@ pub(super) async fn scan_index(
 ) -> Result<BTreeSet<FileId>, NodeError> {
     let control = control.clone();
     run_blocking(move || {
-        let device_ids: Vec<_> = control.lock_replica().log().iter_member_names().map(|(id, _)| id).collect();
+        let device_ids: Vec<_> = control.read_log(|log| log.iter_member_names().map(|(id, _)| id).collect());
         let mut matching_ids = BTreeSet::new();
         for device_id in device_ids {
-            let file_ids = control.lock_replica().log().list_device_files(device_id);
-            for batch in file_ids.chunks(SCAN_BATCH_LENGTH) {
-                let replica = control.lock_replica();
+            let file_ids = control.read_log(|log| log.list_device_files(device_id));
+            control.read_in_batches(&file_ids, |replica, batch| {
                 let files = batch.iter().filter_map(|file_id| replica.log().get_file(*file_id));
                 matching_ids.extend(files.filter(&filter).map(|file| file.file_id));
-                MutexGuard::unlock_fair(replica);
-            }
+            });
         }
         Ok::<_, NodeError>(matching_ids)
     })
@@ -276,19 +271,21 @@ impl Subscriber<'_> {
     fn report_status(&self) {
         let mut file_counts = BTreeMap::<MemberId, usize>::new();
         self.keyless_files.values().for_each(|member_id| *file_counts.entry(*member_id).or_default() += 1);
-        let (replica, sharer_id) = (self.context.environment.control.lock_replica(), self.state.sharer_id);
-        let log = replica.log();
-        let get_name = |member_id| log.get_member_name(member_id).unwrap_or_default().to_owned();
-        let is_current = |member_id| log.iter_current_device_ids().any(|id| log.get_member_id(id) == Some(member_id));
-        let error = sharer_id.filter(|member_id| !is_current(*member_id)).map(|member_id| {
-            format!("the sharer {:?} was removed from the group; remove this subscription", get_name(member_id))
+        let sharer_id = self.state.sharer_id;
+        let (error, missing_keys) = self.context.environment.control.read_log(|log| {
+            let get_name = |member_id| log.get_member_name(member_id).unwrap_or_default().to_owned();
+            let is_current =
+                |member_id| log.iter_current_device_ids().any(|id| log.get_member_id(id) == Some(member_id));
+            let error = sharer_id.filter(|member_id| !is_current(*member_id)).map(|member_id| {
+                format!("the sharer {:?} was removed from the group; remove this subscription", get_name(member_id))
+            });
+            let missing_keys = Vec::from_iter(file_counts.into_iter().map(|(member_id, file_count)| MissingKeys {
+                member: get_name(member_id),
+                member_id,
+                file_count,
+            }));
+            (error, missing_keys)
         });
-        let missing_keys = Vec::from_iter(file_counts.into_iter().map(|(member_id, file_count)| MissingKeys {
-            member: get_name(member_id),
-            member_id,
-            file_count,
-        }));
-        drop(replica);
         let unconfirmed_file_count = self.unconfirmed_ids.len();
         let reasons = [describe_missing_keys(&missing_keys), describe_unconfirmed_files(unconfirmed_file_count)];
         self.context.set_details(RuleDetails {
@@ -301,7 +298,7 @@ impl Subscriber<'_> {
     }
 
     fn is_file_fetchable(&self, file_id: FileId) -> bool {
-        is_fetchable(self.context.environment.control.lock_replica().log().get_file_state(file_id))
+        is_fetchable(self.context.environment.control.read_log(|log| log.get_file_state(file_id)))
     }
 
     async fn forget_retracted_files(&mut self) {
@@ -392,17 +389,18 @@ impl Subscriber<'_> {
         if self.state.is_handled(file_id) || file_id.device() == control.device_id() {
             return None;
         }
-        let replica = control.lock_replica();
-        let file = replica.log().get_file(file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
-        if replica.is_delivery_unconfirmed(file_id) {
-            self.unconfirmed_ids.insert(file_id);
-            return None;
-        }
-        if replica.unwrap_file_key(file_id).is_err() {
-            self.keyless_files.insert(file_id, file.sharer);
-            return None;
-        }
-        Some(file)
+        control.read_replica(|replica| {
+            let file = replica.log().get_file(file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
+            if replica.is_delivery_unconfirmed(file_id) {
+                self.unconfirmed_ids.insert(file_id);
+                return None;
+            }
+            if replica.unwrap_file_key(file_id).is_err() {
+                self.keyless_files.insert(file_id, file.sharer);
+                return None;
+            }
+            Some(file)
+        })
     }
 
     /// After a restore of the data directory, the directory can have the output already. The job then verifies it.
@@ -538,7 +536,7 @@ mod tests {
     async fn scan_covers_every_batch_and_applies_the_filters() {
         let mut admin = Admin::new();
         let (_root, control) = admin.admit_member();
-        let expected = BTreeSet::from_iter(admin.deliver_offers(&control, SCAN_BATCH_LENGTH + 1));
+        let expected = BTreeSet::from_iter(admin.deliver_offers(&control, crate::control::ITEMS_PER_LOCK + 1));
         let build_rule = |pattern| -> Subscription {
             serde_json::from_value(serde_json::json!({ "directory": "/incoming", "pattern": pattern })).unwrap()
         };

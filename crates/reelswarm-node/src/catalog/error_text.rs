@@ -17,7 +17,7 @@ pub(crate) fn explain_error(control: &Control, mut error: NodeError) -> NodeErro
     let words = error.message.split(' ').map(|word| {
         let (digits, punctuation) = word.split_at(word.trim_end_matches([',', ';', ':']).len());
         let Ok(file_id) = digits.parse::<FileId>() else { return word.to_owned() };
-        removed_sharer = find_removed_sharer(control.lock_replica().log(), file_id);
+        removed_sharer = control.read_log(|log| find_removed_sharer(log, file_id));
         match control.get_file_name(file_id) {
             Some(name) => format!("{name:?} ({}){punctuation}", abbreviate_id(file_id)),
             None => abbreviate_id(file_id) + punctuation,

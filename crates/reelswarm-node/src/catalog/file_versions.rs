@@ -25,7 +25,7 @@ impl FileVersions<'_> {
     /// Returns the stack that `selector` names, oldest first.
     pub fn list_versions(&self, selector: &str) -> Result<Vec<VersionSummary>, NodeError> {
         let file_id = self.match_versions(selector)?[0];
-        let stack = self.0.lock_replica().log().get_version_stack(file_id)?;
+        let stack = self.0.read_log(|log| log.get_version_stack(file_id))?;
         let latest_id = stack.select_latest().ok().map(|version| version.file_id);
         Ok(stack.iter_versions().map(|version| summarize_version(version, latest_id)).collect())
     }
@@ -41,10 +41,9 @@ impl FileVersions<'_> {
         let (mut queried_refs, mut pinned_ids) = (BTreeSet::new(), BTreeMap::new());
         loop {
             let file_id = self.select_fetched(selector, is_latest)?;
-            let (remaining_time, mut pins) = {
-                let replica = self.0.lock_replica();
-                (replica.get_republication_wait(file_id), replica.list_awaited_pins(file_id))
-            };
+            let (remaining_time, mut pins) = self
+                .0
+                .read_replica(|replica| (replica.get_republication_wait(file_id), replica.list_awaited_pins(file_id)));
             if let Some(remaining_time) = remaining_time {
                 sleep(remaining_time.min(POLL_INTERVAL)).await;
                 continue;
@@ -56,10 +55,10 @@ impl FileVersions<'_> {
                     pinned_ids.extend(identify_pins(self.0, &pins).await);
                     continue;
                 }
-                let replica = self.0.lock_replica();
-                let may_be_erased = |id: &FileId| replica.log().is_number_erased(id.share_number());
-                pins.retain(|file_ref, _| pinned_ids.get(file_ref).is_none_or(may_be_erased));
-                drop(replica);
+                self.0.read_log(|log| {
+                    let may_be_erased = |id: &FileId| log.is_number_erased(id.share_number());
+                    pins.retain(|file_ref, _| pinned_ids.get(file_ref).is_none_or(may_be_erased));
+                });
                 if !pins.is_empty() {
                     return Err(self.describe_erased_version(file_id, &pins.into_values().flatten().collect()));
                 }
@@ -72,8 +71,8 @@ impl FileVersions<'_> {
     }
 
     fn describe_erased_version(&self, file_id: FileId, holder_ids: &BTreeSet<DeviceId>) -> NodeError {
-        let replica = self.0.lock_replica();
-        let devices = holder_ids.iter().take(MAX_NAMED_HOLDER_COUNT).filter_map(|&id| replica.log().get_device(id));
+        self.0.read_log(|log| {
+        let devices = holder_ids.iter().take(MAX_NAMED_HOLDER_COUNT).filter_map(|&id| log.get_device(id));
         let names = Vec::from_iter(
             devices.map(|device| format!("{} ({})", device.member_name, abbreviate_id(device.device_id))),
         );
@@ -83,6 +82,7 @@ impl FileVersions<'_> {
             names.join(", ")
         );
         NodeError::new(ErrorKind::UnknownFile, message)
+    })
     }
 
     /// Returns once the share of `file_id` has failed for lack of a copy, unless this device has one.
@@ -91,19 +91,22 @@ impl FileVersions<'_> {
     }
 
     fn find_loss(&self, file_id: FileId) -> Option<NodeError> {
-        let replica = self.0.lock_replica();
-        (replica.log().is_share_lost(file_id) && !replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete))
+        self.0.read_replica(|replica| {
+            (replica.log().is_share_lost(file_id)
+                && !replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete))
             .then(|| {
                 let message = format!("the share of file {file_id} has failed, because its only copy was lost");
                 NodeError::new(ErrorKind::UnknownFile, message)
             })
+        })
     }
 
     fn is_file_known(&self, file_id: FileId) -> bool {
-        let replica = self.0.lock_replica();
-        let log = replica.log();
-        replica.is_removed()
-            || (log.get_member_id(file_id.device()).is_some() && log.get_file_state(file_id) != FileState::Unknown)
+        self.0.read_replica(|replica| {
+            let log = replica.log();
+            replica.is_removed()
+                || (log.get_member_id(file_id.device()).is_some() && log.get_file_state(file_id) != FileState::Unknown)
+        })
     }
 
     /// Returns an error once the only source of `file_id` has been silent for [`SILENT_SHARER_TIMEOUT`], if there is
@@ -139,23 +142,24 @@ impl FileVersions<'_> {
 
     /// Returns `None` unless `file_id` is still being sealed, or only its sharing device is known to have had a copy.
     fn find_sealed_predecessor(&self, file_id: FileId) -> Option<FileId> {
-        let replica = self.0.lock_replica();
-        let stack = replica.log().get_version_stack(file_id).ok()?;
-        let has_other_copy = replica.log().list_holders(file_id).iter().any(|&(id, _)| id != file_id.device())
-            || replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete || copy.has_output);
-        let version = stack.iter_versions().find(|version| version.file_id == file_id)?;
-        if version.state != FileState::Offered && has_other_copy {
-            return None;
-        }
-        let sealed_versions = stack.iter_versions().filter(|other| other.state == FileState::Live);
-        let earlier_versions = sealed_versions.filter(|other| other.number() < version.number());
-        earlier_versions.filter(|other| !other.is_unconfirmed).last().map(|other| other.file_id)
+        self.0.read_replica(|replica| {
+            let stack = replica.log().get_version_stack(file_id).ok()?;
+            let has_other_copy = replica.log().list_holders(file_id).iter().any(|&(id, _)| id != file_id.device())
+                || replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete || copy.has_output);
+            let version = stack.iter_versions().find(|version| version.file_id == file_id)?;
+            if version.state != FileState::Offered && has_other_copy {
+                return None;
+            }
+            let sealed_versions = stack.iter_versions().filter(|other| other.state == FileState::Live);
+            let earlier_versions = sealed_versions.filter(|other| other.number() < version.number());
+            earlier_versions.filter(|other| !other.is_unconfirmed).last().map(|other| other.file_id)
+        })
     }
 
     fn select_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
         let file_ids = self.match_versions(selector)?;
         match file_ids[..] {
-            [file_id, ..] if is_latest => Ok(self.0.lock_replica().select_latest_version(file_id)?),
+            [file_id, ..] if is_latest => Ok(self.0.read_replica(|replica| replica.select_latest_version(file_id))?),
             [file_id] => Ok(file_id),
             _ => {
                 let error = ResolveError::Ambiguous { query: selector.into(), file_ids };
@@ -172,7 +176,7 @@ impl FileVersions<'_> {
         if let [file_id] = file_ids[..] {
             return Ok(file_id);
         }
-        let latest_id = self.0.lock_replica().select_latest_version(file_ids[0])?;
+        let latest_id = self.0.read_replica(|replica| replica.select_latest_version(file_ids[0]))?;
         if !file_ids.contains(&latest_id) {
             return Err(ResolveError::Ambiguous { query: selector.into(), file_ids }.into());
         }
@@ -181,7 +185,7 @@ impl FileVersions<'_> {
 
     /// Returns a warning if `file_id` is not the latest version of its stack.
     pub fn check_latest(&self, file_id: FileId) -> Option<String> {
-        let stack = self.0.lock_replica().log().get_version_stack(file_id).ok()?;
+        let stack = self.0.read_log(|log| log.get_version_stack(file_id).ok())?;
         let version = stack.iter_versions().find(|version| version.file_id == file_id)?;
         let problem = match stack.select_latest() {
             Ok(latest) if latest.file_id == file_id => return None,
@@ -205,7 +209,7 @@ impl FileVersions<'_> {
     }
 
     fn is_one_stack(&self, file_ids: &[FileId]) -> bool {
-        let Ok(stack) = self.0.lock_replica().log().get_version_stack(file_ids[0]) else { return false };
+        let Ok(stack) = self.0.read_log(|log| log.get_version_stack(file_ids[0])) else { return false };
         let version_ids: HashSet<_> = stack.iter_versions().map(|version| version.file_id).collect();
         file_ids.iter().all(|file_id| version_ids.contains(file_id) || stack.is_lost(*file_id))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use parking_lot::MutexGuard;
+
 use reelswarm_crypto::{DeviceId, Digest, FileId, FileKey, SealedDigest, ShareKind};
 use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError, VerifiedEntry};
 use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
@@ -25,8 +25,6 @@ use crate::wall_clock::get_unix_seconds;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each probe takes one descriptor.
 const MAX_CONCURRENT_PROBE_COUNT: usize = 64;
-/// About 1 ms of work. Gossip and receipts wait while a query holds the replica's lock.
-const FILES_PER_LOCK: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct FileInfo {
@@ -71,22 +69,23 @@ impl Control {
     }
 
     fn look_up_file(&self, file_id: FileId, kind: TransferKind) -> FileLookup {
-        let replica = self.lock_replica();
-        let describe_file = |File { description, manifest, .. }| FileInfo {
-            name: description.name,
-            size_bytes: description.size_bytes,
-            kind: description.kind,
-            manifest: manifest.map(|manifest| (manifest.root, manifest.sealed_digest)),
-        };
-        let info = replica.log().get_file(file_id).map(describe_file);
-        match (find_file_progress(replica.log(), file_id, kind), info) {
-            (Ok(FileProgress::Offered), Some(info)) => FileLookup::Offered(info),
-            (Ok(FileProgress::Shared), Some(info)) => FileLookup::Shared(info),
-            (Ok(_), _) => FileLookup::Unknown,
-            (Err(Unavailability::Conflicted), _) => FileLookup::Conflicted,
-            (Err(Unavailability::Interrupted), _) => FileLookup::Interrupted,
-            (Err(Unavailability::Withdrawn | Unavailability::Removed), _) => FileLookup::Withdrawn,
-        }
+        self.read_log(|log| {
+            let describe_file = |File { description, manifest, .. }| FileInfo {
+                name: description.name,
+                size_bytes: description.size_bytes,
+                kind: description.kind,
+                manifest: manifest.map(|manifest| (manifest.root, manifest.sealed_digest)),
+            };
+            let info = log.get_file(file_id).map(describe_file);
+            match (find_file_progress(log, file_id, kind), info) {
+                (Ok(FileProgress::Offered), Some(info)) => FileLookup::Offered(info),
+                (Ok(FileProgress::Shared), Some(info)) => FileLookup::Shared(info),
+                (Ok(_), _) => FileLookup::Unknown,
+                (Err(Unavailability::Conflicted), _) => FileLookup::Conflicted,
+                (Err(Unavailability::Interrupted), _) => FileLookup::Interrupted,
+                (Err(Unavailability::Withdrawn | Unavailability::Removed), _) => FileLookup::Withdrawn,
+            }
+        })
     }
 
     /// [`Unavailability::Interrupted`] counts once it has lasted for `duration` on a device that is not isolated.
@@ -97,9 +96,11 @@ impl Control {
         duration: Duration,
     ) -> Unavailability {
         let find_cause = || {
-            let replica = self.lock_replica();
-            let cause = check_availability(&replica, file_id, kind).err()?;
-            (cause != Unavailability::Interrupted || get_node_state(&replica) != NodeState::Isolated).then_some(cause)
+            self.read_replica(|replica| {
+                let cause = check_availability(replica, file_id, kind).err()?;
+                (cause != Unavailability::Interrupted || get_node_state(replica) != NodeState::Isolated)
+                    .then_some(cause)
+            })
         };
         loop {
             let cause = self.wait_until(find_cause).await;
@@ -126,30 +127,30 @@ impl Control {
 
     /// Returns `None` if the entries of `file_id` have not arrived, or are compacted.
     pub(crate) fn get_file_name(&self, file_id: FileId) -> Option<String> {
-        self.lock_replica().log().get_file(file_id).map(|file| file.description.name)
+        self.read_log(|log| log.get_file(file_id).map(|file| file.description.name))
     }
 
     /// Returns the entry that supplies the description of `file_id`.
     pub fn get_share_entry(&self, file_id: FileId) -> Option<VerifiedEntry> {
-        let replica = self.lock_replica();
-        let entry_id = replica.log().get_file(file_id)?.entry_id;
-        // A preserved entry is not in the log under its own ID.
-        replica.log().list_file_entries(file_id).into_iter().find(|entry| entry.id() == entry_id)
+        self.read_log(|log| {
+            let entry_id = log.get_file(file_id)?.entry_id;
+            // A preserved entry is not in the log under its own ID.
+            log.list_file_entries(file_id).into_iter().find(|entry| entry.id() == entry_id)
+        })
     }
 
     /// Returns `None` while the key may depend on a `Rekey`, an `Admit` or an automatic `Grant` that has not arrived.
     pub fn unwrap_file_key(&self, file_id: FileId) -> Result<Option<FileKey>, NodeError> {
-        let replica = self.lock_replica();
-        match replica.unwrap_file_key(file_id) {
+        self.read_replica(|replica| match replica.unwrap_file_key(file_id) {
             Err(_) if replica.log().has_unresolved_epochs(file_id) => Ok(None),
             Err(_) if replica.log().is_key_owed(file_id, self.device_id()) => Ok(None),
             result => Ok(Some(result?)),
-        }
+        })
     }
 
     /// Fails while only a request for the full ID of `file_id` may deliver it. An admin's decision ends that.
     pub fn require_confirmation(&self, file_id: FileId) -> Result<(), NodeError> {
-        if !self.lock_replica().is_delivery_unconfirmed(file_id) {
+        if !self.read_replica(|replica| replica.is_delivery_unconfirmed(file_id)) {
             return Ok(());
         }
         let message = format!(
@@ -169,9 +170,8 @@ impl Control {
         if let Ok(file_id) = selector.parse() {
             return Ok(file_id);
         }
-        let replica = self.lock_replica();
-        let (snapshot, has_compacted_share) = (replica.log().snapshot_files(), replica.has_compacted_share(selector));
-        drop(replica);
+        let (snapshot, has_compacted_share) =
+            self.read_replica(|replica| (replica.log().snapshot_files(), replica.has_compacted_share(selector)));
         let mut result = snapshot.resolve_file(selector);
         if has_compacted_share && !matches!(result, Err(ResolveError::Unconfirmed { .. })) {
             let valid_ids = match result {
@@ -184,18 +184,18 @@ impl Control {
     }
 
     pub fn list_seeders(&self, file_id: FileId) -> Result<Vec<SeederSummary>, NodeError> {
-        let replica = self.lock_replica();
-        let log = replica.log();
-        check_file_state(log, file_id, |state| state.is_listed() || state == FileState::Offered)?;
-        let seeders = log.list_seeders(file_id).into_iter().filter_map(|device_id| log.get_device(device_id));
-        Ok(seeders
-            .map(|device| SeederSummary {
-                device_id: device.device_id,
-                member: device.member_name.to_owned(),
-                site: device.info.map(|info| info.site.clone()).unwrap_or_default(),
-                is_reachable: None,
-            })
-            .collect())
+        self.read_log(|log| {
+            check_file_state(log, file_id, |state| state.is_listed() || state == FileState::Offered)?;
+            let seeders = log.list_seeders(file_id).into_iter().filter_map(|device_id| log.get_device(device_id));
+            Ok(seeders
+                .map(|device| SeederSummary {
+                    device_id: device.device_id,
+                    member: device.member_name.to_owned(),
+                    site: device.info.map(|info| info.site.clone()).unwrap_or_default(),
+                    is_reachable: None,
+                })
+                .collect())
+        })
     }
 
     /// Dials every seeder. One that answered recently counts as reachable, since it may accept no connections.
@@ -214,7 +214,7 @@ impl Control {
 
     /// Whether `peer` accepts a new connection.
     pub(crate) async fn probe_device(&self, peer: DeviceId) -> bool {
-        let addresses = self.lock_replica().log().get_last_device_info(peer).map(|info| info.addresses.clone());
+        let addresses = self.read_log(|log| log.get_last_device_info(peer).map(|info| info.addresses.clone()));
         self.probe_addresses(peer, &addresses.unwrap_or_default()).await
     }
 
@@ -230,51 +230,56 @@ impl Control {
     }
 
     pub fn get_share_status(&self, file_id: FileId) -> Result<ShareStatus, NodeError> {
-        let replica = self.lock_replica();
-        let (state, reason) = match replica.get_share_status(file_id) {
-            Some(replica::ShareStatus { state: replica::ShareState::Pending, reason }) => (ShareState::Pending, reason),
-            Some(replica::ShareStatus { state: replica::ShareState::Saved, reason }) => (ShareState::Saved, reason),
-            Some(replica::ShareStatus { state: replica::ShareState::Failed, reason }) => (ShareState::Failed, reason),
-            None => {
-                check_file_state(replica.log(), file_id, |state| {
-                    matches!(state, FileState::Live | FileState::Offered)
-                })?;
-                (ShareState::Unknown, Some("only the sharing device collects the receipts of a share".to_owned()))
-            }
-        };
-        let mut status = ShareStatus {
-            file_id,
-            state,
-            reason,
-            required_copy_count: 0,
-            copies_by_site: BTreeMap::new(),
-            key_holders: None,
-            unreachable_holders: Vec::new(),
-            is_single_machine: false,
-            warnings: Vec::new(),
-        };
-        if let Some(durability) = replica.get_file_durability(file_id) {
-            status.required_copy_count = durability.required_copy_count;
-            status.is_single_machine = durability.is_single_machine;
-            for copy in durability.copies.into_iter().filter(|copy| copy.is_pinned) {
-                let outage = copy.outage_duration.zip(replica.log().get_device(copy.device_id));
-                status.unreachable_holders.extend(outage.map(|(duration, device)| UnreachableHolder {
-                    device_id: copy.device_id,
-                    member: device.member_name.to_owned(),
-                    site: copy.site.clone(),
-                    unreachable_seconds: duration.as_secs(),
-                    is_counted: copy.is_counted,
-                }));
-                if copy.is_counted {
-                    *status.copies_by_site.entry(copy.site).or_default() += 1;
+        self.read_replica(|replica| {
+            let (state, reason) = match replica.get_share_status(file_id) {
+                Some(replica::ShareStatus { state: replica::ShareState::Pending, reason }) => {
+                    (ShareState::Pending, reason)
+                }
+                Some(replica::ShareStatus { state: replica::ShareState::Saved, reason }) => (ShareState::Saved, reason),
+                Some(replica::ShareStatus { state: replica::ShareState::Failed, reason }) => {
+                    (ShareState::Failed, reason)
+                }
+                None => {
+                    check_file_state(replica.log(), file_id, |state| {
+                        matches!(state, FileState::Live | FileState::Offered)
+                    })?;
+                    (ShareState::Unknown, Some("only the sharing device collects the receipts of a share".to_owned()))
+                }
+            };
+            let mut status = ShareStatus {
+                file_id,
+                state,
+                reason,
+                required_copy_count: 0,
+                copies_by_site: BTreeMap::new(),
+                key_holders: None,
+                unreachable_holders: Vec::new(),
+                is_single_machine: false,
+                warnings: Vec::new(),
+            };
+            if let Some(durability) = replica.get_file_durability(file_id) {
+                status.required_copy_count = durability.required_copy_count;
+                status.is_single_machine = durability.is_single_machine;
+                for copy in durability.copies.into_iter().filter(|copy| copy.is_pinned) {
+                    let outage = copy.outage_duration.zip(replica.log().get_device(copy.device_id));
+                    status.unreachable_holders.extend(outage.map(|(duration, device)| UnreachableHolder {
+                        device_id: copy.device_id,
+                        member: device.member_name.to_owned(),
+                        site: copy.site.clone(),
+                        unreachable_seconds: duration.as_secs(),
+                        is_counted: copy.is_counted,
+                    }));
+                    if copy.is_counted {
+                        *status.copies_by_site.entry(copy.site).or_default() += 1;
+                    }
                 }
             }
-        }
-        for device_id in replica.list_unannounced_pinners(file_id) {
-            let site = replica.log().get_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
-            *status.copies_by_site.entry(site).or_default() += 1;
-        }
-        Ok(status)
+            for device_id in replica.list_unannounced_pinners(file_id) {
+                let site = replica.log().get_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
+                *status.copies_by_site.entry(site).or_default() += 1;
+            }
+            Ok(status)
+        })
     }
 
     /// Waits until the share is no longer pending.
@@ -286,14 +291,10 @@ impl Control {
 
     /// Returns the files with too few pinned copies, those with the fewest first.
     pub fn list_at_risk_files(&self) -> Vec<AtRiskFile> {
-        let (snapshot, mut files) = (self.lock_replica().log().snapshot_files(), Vec::new());
+        let (snapshot, mut files) = (self.read_log(|log| log.snapshot_files()), Vec::new());
         let file_ids =
             Vec::from_iter(snapshot.iter_file_views(|state| state == FileState::Live).map(|file| file.view.file_id));
-        for file_ids in file_ids.chunks(FILES_PER_LOCK) {
-            let replica = self.lock_replica();
-            files.extend(replica.list_files_at_risk(file_ids));
-            MutexGuard::unlock_fair(replica);
-        }
+        self.read_in_batches(&file_ids, |replica, file_ids| files.extend(replica.list_files_at_risk(file_ids)));
         files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
         files.into_iter().map(AtRiskFile::from).collect()
     }

@@ -81,11 +81,12 @@ impl Control {
         get_priority: impl Fn(&FileView) -> u64,
         page: Range<usize>,
     ) -> FileSelection {
-        let replica = self.lock_replica();
-        let member_names: HashMap<_, _> =
-            replica.log().iter_member_names().map(|(device_id, name)| (device_id, name.to_owned())).collect();
-        let snapshot = replica.log().snapshot_files();
-        drop(replica);
+        let (member_names, snapshot): (HashMap<_, _>, _) = self.read_log(|log| {
+            (
+                log.iter_member_names().map(|(device_id, name)| (device_id, name.to_owned())).collect(),
+                log.snapshot_files(),
+            )
+        });
         let held_ids = LazyCell::new(|| self.list_held_files());
         let files = snapshot.iter_file_views(is_included).filter(|FileMatch { view: file, .. }| {
             is_match(&FileAttributes {
@@ -107,7 +108,7 @@ impl Control {
     }
 
     fn list_held_files(&self) -> HashSet<FileId> {
-        let copies = self.lock_replica().list_local_copies().into_iter();
+        let copies = self.read_replica(|replica| replica.list_local_copies().into_iter());
         copies
             .filter(|copy| (copy.is_complete || copy.has_output) && (copy.is_seeded || copy.is_pinned))
             .map(|copy| copy.file_id)

@@ -25,23 +25,29 @@ impl Control {
         selector: &str,
         is_candidate: fn(&Log, DeviceId) -> bool,
     ) -> Result<MemberId, NodeError> {
-        let replica = self.lock_replica();
-        select_member(replica.log(), selector, |device_id| is_candidate(replica.log(), device_id))?.ok_or_else(|| {
-            NodeError::refusal(format!("no member matches {selector:?}; `reelswarm members` shows the names and IDs"))
+        self.read_log(|log| {
+            select_member(log, selector, |device_id| is_candidate(log, device_id))?.ok_or_else(|| {
+                NodeError::refusal(format!(
+                    "no member matches {selector:?}; `reelswarm members` shows the names and IDs"
+                ))
+            })
         })
     }
 
     /// Returns all devices of the member with the name or ID prefix `selector`, or none if no member matches.
     /// A former member matches while it has a listed file.
     pub fn list_sharer_devices(&self, selector: &str) -> Result<HashSet<DeviceId>, NodeError> {
-        let replica = self.lock_replica();
-        let log = replica.log();
-        let member_id = select_member(log, selector, |device_id| {
-            log.is_current(device_id)
-                || log.list_device_files(device_id).into_iter().any(|file_id| log.get_file_state(file_id).is_listed())
-        })?;
-        let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
-        Ok(device_ids.filter(|&device_id| log.get_member_id(device_id) == member_id).collect())
+        self.read_log(|log| {
+            let member_id = select_member(log, selector, |device_id| {
+                log.is_current(device_id)
+                    || log
+                        .list_device_files(device_id)
+                        .into_iter()
+                        .any(|file_id| log.get_file_state(file_id).is_listed())
+            })?;
+            let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
+            Ok(device_ids.filter(|&device_id| log.get_member_id(device_id) == member_id).collect())
+        })
     }
 }
 

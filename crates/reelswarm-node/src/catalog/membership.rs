@@ -11,19 +11,20 @@ use crate::removal::join_names;
 impl Control {
     /// Sorted by name, then by ID.
     pub fn list_members(&self) -> Vec<MemberSummary> {
-        let replica = self.lock_replica();
-        let summarize_member = |member: Member| {
-            let devices = member.devices.iter().filter_map(|&device_id| replica.log().get_device(device_id));
-            let devices: Vec<_> = devices.map(summarize_device).collect();
-            let is_admin = devices.iter().any(|device| device.is_admin);
-            MemberSummary { name: member.name, member_id: member.member_id.to_string(), is_admin, devices }
-        };
-        replica.log().list_members().into_iter().map(summarize_member).collect()
+        self.read_log(|log| {
+            let summarize_member = |member: Member| {
+                let devices = member.devices.iter().filter_map(|&device_id| log.get_device(device_id));
+                let devices: Vec<_> = devices.map(summarize_device).collect();
+                let is_admin = devices.iter().any(|device| device.is_admin);
+                MemberSummary { name: member.name, member_id: member.member_id.to_string(), is_admin, devices }
+            };
+            log.list_members().into_iter().map(summarize_member).collect()
+        })
     }
 
     /// Returns a warning if this device has shared files while it did not know some members.
     pub fn describe_missed_members(&self) -> Option<String> {
-        let replica = self.lock_replica();
+        self.read_replica(|replica| {
         let (log, files) = (replica.log(), replica.list_missed_members());
         let file_names =
             files.iter().filter_map(|(file_id, _)| Some(format!("{:?}", log.get_file(*file_id)?.description.name)));
@@ -37,21 +38,22 @@ impl Control {
                 join_names(member_names, member_ids.len())
             )
         })
+    })
     }
 
     /// Returns a warning if members are listed although a rejected admin has removed them or their devices.
     pub fn describe_restrictions(&self) -> Option<String> {
-        let replica = self.lock_replica();
-        let log = replica.log();
-        let device_ids = log.iter_current_device_ids().filter(|&device_id| log.is_restricted(device_id));
-        let names =
-            BTreeSet::from_iter(device_ids.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
-        (!names.is_empty()).then(|| {
+        self.read_log(|log| {
+            let device_ids = log.iter_current_device_ids().filter(|&device_id| log.is_restricted(device_id));
+            let names =
+                BTreeSet::from_iter(device_ids.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
+            (!names.is_empty()).then(|| {
             format!(
                 "a rejected admin has removed devices of {}, which stay in the group without new keys until an admin \
                  decides; review that with `reelswarm unconfirmed`",
                 Vec::from_iter(names).join(", ")
             )
+        })
         })
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
-use reelswarm_log::{DeviceInfo, GroupId, Role};
+use reelswarm_log::{DeviceInfo, GroupId, Log, Role};
 use reelswarm_proto::replica::{Command, CommandId, CommandOutput, Event, Replica, ReplicaError};
 use reelswarm_proto::sync::Presence;
 use reelswarm_store::{DatabaseBatch, EntryDatabase, PieceStore};
@@ -30,6 +30,9 @@ use crate::replica::{GroupView, IndexEvent, MachineIdentity, ReplicaClock, get_n
 use crate::sharing::FailedShareTable;
 use crate::transport::{PeerDirectory, PeerLocation, WeakTransport};
 use crate::wall_clock::get_unix_time;
+
+/// About 1 ms of work.
+pub(crate) const ITEMS_PER_LOCK: usize = 256;
 
 type CommandReply = oneshot::Sender<Result<CommandOutput, ReplicaError>>;
 
@@ -123,12 +126,16 @@ impl Control {
     }
 
     pub fn is_removed(&self) -> bool {
-        self.lock_replica().is_removed()
+        self.read_replica(|replica| replica.is_removed())
+    }
+
+    pub(crate) fn list_current_devices(&self) -> Vec<DeviceId> {
+        self.read_log(|log| log.iter_current_device_ids().collect())
     }
 
     /// Whether `device_id` answered recently.
     pub fn is_reachable(&self, device_id: DeviceId) -> bool {
-        self.lock_replica().synchronizer().get_presence(device_id) == Presence::Reachable
+        self.read_replica(|replica| replica.synchronizer().get_presence(device_id)) == Presence::Reachable
     }
 
     pub fn subscribe_changes(&self) -> watch::Receiver<u64> {
@@ -136,32 +143,34 @@ impl Control {
     }
 
     pub fn get_status(&self) -> NodeStatus {
-        let replica = self.lock_replica();
-        let (log, storage) = (replica.log(), replica.get_storage_status());
-        let device = log.get_device(self.device_id()).expect("the log contains the admission chain of the identity");
-        NodeStatus {
-            state: get_node_state(&replica),
-            has_reconciled: replica.synchronizer().has_reached_group(),
-            group_id: self.0.group_id.to_string(),
-            group_name: log.group_name().unwrap_or_default().to_owned(),
-            member: device.member_name.to_owned(),
-            member_id: device.member_id.to_string(),
-            device_id: device.device_id,
-            site: self.0.site.clone(),
-            is_admin: device.is_current && device.role == Role::Admin,
-            is_removed: replica.is_removed(),
-            is_draining: storage.is_draining,
-            is_clone_detected: replica.is_clone_detected(),
-            member_count: log.count_members(),
-            device_count: log.current_device_count(),
-            file_count: log.count_files(),
-            unconfirmed_file_count: log.iter_unconfirmed_files().count(),
-            index_digest: log.compute_index_digest().to_string(),
-            stored_bytes: storage.used_bytes,
-            pinned_bytes: storage.pinned_bytes,
-            quota_bytes: storage.quota_bytes,
-            warnings: self.list_warnings(&replica),
-        }
+        self.read_replica(|replica| {
+            let (log, storage) = (replica.log(), replica.get_storage_status());
+            let device =
+                log.get_device(self.device_id()).expect("the log contains the admission chain of the identity");
+            NodeStatus {
+                state: get_node_state(replica),
+                has_reconciled: replica.synchronizer().has_reached_group(),
+                group_id: self.0.group_id.to_string(),
+                group_name: log.group_name().unwrap_or_default().to_owned(),
+                member: device.member_name.to_owned(),
+                member_id: device.member_id.to_string(),
+                device_id: device.device_id,
+                site: self.0.site.clone(),
+                is_admin: device.is_current && device.role == Role::Admin,
+                is_removed: replica.is_removed(),
+                is_draining: storage.is_draining,
+                is_clone_detected: replica.is_clone_detected(),
+                member_count: log.count_members(),
+                device_count: log.current_device_count(),
+                file_count: log.count_files(),
+                unconfirmed_file_count: log.iter_unconfirmed_files().count(),
+                index_digest: log.compute_index_digest().to_string(),
+                stored_bytes: storage.used_bytes,
+                pinned_bytes: storage.pinned_bytes,
+                quota_bytes: storage.quota_bytes,
+                warnings: self.list_warnings(replica),
+            }
+        })
     }
 
     fn list_warnings(&self, replica: &Replica) -> Vec<String> {
@@ -196,14 +205,42 @@ impl Control {
         warnings.chain(self.0.store_error.lock().clone()).chain(quota_warnings).collect()
     }
 
-    /// For queries. Inputs go through [`Self::update_replica`].
-    pub(crate) fn lock_replica(&self) -> MutexGuard<'_, Replica> {
-        self.0.replica.lock()
+    /// Everything that `read` sees belongs to one state. Gossip and receipts wait until it returns, and it must not call
+    /// a method that takes the lock again.
+    pub(crate) fn read_replica<T>(&self, read: impl FnOnce(&Replica) -> T) -> T {
+        read(&self.0.replica.lock())
+    }
+
+    /// As [`Self::read_replica`], for a query that needs only the log.
+    pub(crate) fn read_log<T>(&self, read: impl FnOnce(&Log) -> T) -> T {
+        self.read_replica(|replica| read(replica.log()))
+    }
+
+    /// Calls `read` for each batch of `items`, and passes the lock to any waiting task in between.
+    pub(crate) fn read_in_batches<T>(&self, items: &[T], mut read: impl FnMut(&Replica, &[T])) {
+        for batch in items.chunks(ITEMS_PER_LOCK) {
+            let replica = self.0.replica.lock();
+            read(&replica, batch);
+            MutexGuard::unlock_fair(replica);
+        }
+    }
+
+    /// As [`Self::read_in_batches`], for a task: it also yields between batches.
+    pub(crate) async fn visit_items<T: Copy>(&self, items: &[T], mut visit: impl FnMut(&Replica, T)) {
+        for batch in items.chunks(ITEMS_PER_LOCK) {
+            self.read_in_batches(batch, |replica, batch| batch.iter().for_each(|item| visit(replica, *item)));
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// As [`Self::visit_items`], for a query that needs only the log.
+    pub(crate) async fn visit_with_log<T: Copy>(&self, items: &[T], mut visit: impl FnMut(&Log, T)) {
+        self.visit_items(items, |replica, item| visit(replica.log(), item)).await
     }
 
     pub(crate) fn update_replica<T>(&self, update: impl FnOnce(&mut Replica, Duration) -> T) -> T {
         // The clock is read under the lock, so that the replica never sees it go back.
-        let mut replica = self.lock_replica();
+        let mut replica = self.0.replica.lock();
         let now = self.0.clock.lock().read_time();
         replica.set_wall_time(get_unix_time(), now);
         if let Some(machine_id) = self.0.machine.lock().poll_id(now) {

@@ -210,6 +210,6 @@ async fn oversized_removal_proof_is_truncated_and_still_proves_the_removal() {
     proof.extend((0..MAX_PRESENTED_ENTRY_COUNT).flat_map(|counter| admin.offer_file(counter).1));
     control.receive_entries(proof.iter().cloned().collect());
     assert!(control.is_removed());
-    let stored_count = proof.iter().filter(|entry| control.lock_replica().log().contains_entry(entry.id())).count();
+    let stored_count = proof.iter().filter(|entry| control.read_log(|log| log.contains_entry(entry.id()))).count();
     assert_eq!(stored_count, MAX_PRESENTED_ENTRY_COUNT);
 }

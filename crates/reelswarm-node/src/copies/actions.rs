@@ -56,8 +56,9 @@ impl CopyTasks {
 
     pub fn start_fetch(&mut self, file_id: FileId) {
         let (control, fetcher) = (self.control.clone(), self.fetcher.clone());
-        let is_second_copy =
-            control.lock_replica().get_file_durability(file_id).is_none_or(|file| file.pinned_copy_count <= 1);
+        let is_second_copy = control.read_replica(|replica| {
+            replica.get_file_durability(file_id).is_none_or(|file| file.pinned_copy_count <= 1)
+        });
         let class = if is_second_copy { TrafficClass::Replica } else { TrafficClass::Repair };
         self.start_task(TaskKey::Fetch(file_id), async move {
             // A successful transfer has reported its copy while it held a lease.

@@ -79,14 +79,14 @@ impl Control {
         let log_error = |error: &StoreError| tracing::warn!(%file_id, %error, "cannot open a copy");
         let sealed_copy = self.store().open_copy(file_id).inspect_err(log_error).ok().flatten();
         let is_committed = sealed_copy.as_ref().is_some_and(|copy| copy.is_committed());
-        let replica = self.lock_replica();
-        let has_output = replica.get_local_copy(file_id).is_some_and(|copy| copy.has_output);
-        let unwrap_key = || {
-            let recover_key = || replica.recover_file_key(&replica.list_recovery_entries(file_id)?);
-            replica.unwrap_file_key(file_id).ok().or_else(recover_key)
-        };
-        let file_key = (has_output && !is_committed).then(unwrap_key).flatten();
-        drop(replica);
+        let file_key = self.read_replica(|replica| {
+            let has_output = replica.get_local_copy(file_id).is_some_and(|copy| copy.has_output);
+            let unwrap_key = || {
+                let recover_key = || replica.recover_file_key(&replica.list_recovery_entries(file_id)?);
+                replica.unwrap_file_key(file_id).ok().or_else(recover_key)
+            };
+            (has_output && !is_committed).then(unwrap_key).flatten()
+        });
         let output = file_key.and_then(|key| self.outputs().open_output(file_id, &key).inspect_err(log_error).ok()?);
         sealed_copy.map(PieceCopy::Sealed).into_iter().chain(output.map(PieceCopy::Plaintext)).collect()
     }

@@ -120,7 +120,7 @@ impl Control {
 
     pub fn report_copy_damaged(&self, file_id: FileId) {
         // An upload also fails if this daemon has just deleted the copy.
-        if self.lock_replica().get_local_copy(file_id).is_some() {
+        if self.read_replica(|replica| replica.get_local_copy(file_id).is_some()) {
             tracing::warn!(%file_id, "a stored copy is damaged");
         }
         self.0.verified_change_times.lock().invalidate_time(file_id);
@@ -182,7 +182,7 @@ impl Control {
     }
 
     pub fn get_drain_status(&self) -> DrainStatus {
-        let storage = self.lock_replica().get_storage_status();
+        let storage = self.read_replica(|replica| replica.get_storage_status());
         DrainStatus {
             is_draining: storage.is_draining,
             pinned_file_count: storage.pinned_copy_count,

@@ -10,7 +10,7 @@ use reelswarm_proto::replica::Event;
 use tokio::time::{Instant, timeout_at};
 
 use crate::control::Control;
-use crate::rpc::{CopyReply, GuestMessage, Survey, run_survey, visit_with_log};
+use crate::rpc::{CopyReply, GuestMessage, Survey, run_survey};
 
 /// The holder opens each copy, so one query takes up to a few seconds on a hard disk.
 const MAX_QUERIED_FILE_COUNT: usize = 256;
@@ -58,7 +58,8 @@ impl Survey for CopySurvey {
         indexes.retain(|index| self.unconfirmed_indexes.contains(index));
         for index in indexes {
             self.holders[index].push(holder);
-            if self.control.lock_replica().count_machines(&self.holders[index]) >= self.required_count {
+            if self.control.read_replica(|replica| replica.count_machines(&self.holders[index])) >= self.required_count
+            {
                 self.unconfirmed_indexes.remove(&index);
             }
         }
@@ -101,7 +102,7 @@ impl Control {
     ) -> CopyConfirmations {
         let indexes = Vec::from_iter(0..file_ids.len());
         let (mut indexes_by_holder, mut unlisted_indexes) = (HashMap::<DeviceId, Vec<usize>>::new(), Vec::new());
-        visit_with_log(self, &indexes, |log, index| {
+        self.visit_with_log(&indexes, |log, index| {
             if log.get_file_state(file_ids[index]) == FileState::Retracted {
                 return unlisted_indexes.push(index);
             }
@@ -113,7 +114,7 @@ impl Control {
             }
         })
         .await;
-        let mut device_ids = Vec::from_iter(self.lock_replica().log().iter_current_device_ids());
+        let mut device_ids = self.list_current_devices();
         device_ids.retain(|id| {
             !excluded_ids.contains(id) && (indexes_by_holder.contains_key(id) || !unlisted_indexes.is_empty())
         });
@@ -147,13 +148,12 @@ impl Control {
     }
 
     async fn check_held_copy(&self, file_id: FileId, reread_deadline: Instant) -> bool {
-        let copy = {
-            let replica = self.lock_replica();
+        let copy = self.read_replica(|replica| {
             // After a restore, the ciphertext of a retracted file can lack the entries without which nobody can read it.
             let has_entries =
                 replica.log().get_file(file_id).is_some() || replica.list_recovery_entries(file_id).is_some();
             replica.get_local_copy(file_id).filter(|_| has_entries)
-        };
+        });
         if !copy.is_some_and(|copy| copy.is_complete && (copy.is_pinned || copy.is_seeded)) {
             return false;
         }

@@ -42,15 +42,16 @@ impl ShareMonitor {
     }
 
     fn poll_share(&self, control: &Control, file_id: FileId) {
-        let replica = control.lock_replica();
-        // A retraction has its own event.
-        let status =
-            replica.get_share_status(file_id).filter(|_| !replica.log().get_file_state(file_id).is_retracted());
-        // A restored database can lack the `Share` that followed an offer of an earlier run.
-        let may_be_stale = !replica.has_reconciled()
-            && file_id.share_number().run_id != replica.get_run_id()
-            && replica.log().get_file_state(file_id) == FileState::Offered;
-        drop(replica);
+        let (status, may_be_stale) = control.read_replica(|replica| {
+            // A retraction has its own event.
+            let status =
+                replica.get_share_status(file_id).filter(|_| !replica.log().get_file_state(file_id).is_retracted());
+            // A restored database can lack the `Share` that followed an offer of an earlier run.
+            let may_be_stale = !replica.has_reconciled()
+                && file_id.share_number().run_id != replica.get_run_id()
+                && replica.log().get_file_state(file_id) == FileState::Offered;
+            (status, may_be_stale)
+        });
         if may_be_stale || status.as_ref().is_some_and(|status| status.state == ShareState::Pending) {
             return;
         }

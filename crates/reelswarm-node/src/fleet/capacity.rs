@@ -11,7 +11,6 @@ use super::NamedDevice;
 use super::health::{Backlog, StorageReport};
 use super::probes::{Outcome, Probe, ProbeTable};
 use crate::control::Control;
-use crate::rpc::{visit_with_log, visit_with_replica};
 
 /// A device is nearly full when at most this percentage of its capacity for pins is available.
 const NEARLY_FULL_PERCENT: u128 = 20;
@@ -116,32 +115,33 @@ fn get_usage(probe: &Probe, is_storage: bool) -> Option<Usage> {
 pub(crate) async fn compute_capacity(control: &Control, probes: &ProbeTable) -> Capacity {
     let (mut capacity, mut usages) = (Capacity::default(), HashMap::new());
     let mut has_unknown_room = false;
-    let device_ids: Vec<_> = control.lock_replica().log().iter_current_device_ids().collect();
-    visit_with_log(control, &device_ids, |log, device_id| {
-        let is_storage = log.get_device_info(device_id).is_some_and(|info| info.is_storage);
-        let probe = probes.get(&device_id);
-        let (state, storage) = (classify_store(probe), probe.and_then(|probe| probe.storage.as_ref()));
-        let usage = probe.and_then(|probe| get_usage(probe, is_storage));
-        if is_storage || state == StoreState::Unusable {
-            let (device, problem) =
-                (NamedDevice::new(log, device_id), storage.and_then(|storage| storage.problem.clone()));
-            capacity.devices.push(DeviceCapacity { device, state, usage: usage.unwrap_or_default(), problem });
-        }
-        let Some((usage, storage)) = usage.zip(storage) else {
-            capacity.unreported_device_count += 1;
-            return has_unknown_room |= state != StoreState::Unreachable;
-        };
-        let total = if is_storage { &mut capacity.storage } else { &mut capacity.workstations };
-        add_count(&mut total.pinned_bytes, usage.pinned_bytes);
-        add_count(&mut total.available_bytes, usage.available_bytes);
-        if state != StoreState::Unreachable {
-            add_count(&mut capacity.backlog.repair_file_count, storage.backlog.repair_file_count);
-            add_count(&mut capacity.backlog.move_file_count, storage.backlog.move_file_count);
-            add_count(&mut capacity.backlog.move_bytes, storage.backlog.move_bytes);
-        }
-        usages.insert(device_id, usage);
-    })
-    .await;
+    let device_ids: Vec<_> = control.read_log(|log| log.iter_current_device_ids().collect());
+    control
+        .visit_with_log(&device_ids, |log, device_id| {
+            let is_storage = log.get_device_info(device_id).is_some_and(|info| info.is_storage);
+            let probe = probes.get(&device_id);
+            let (state, storage) = (classify_store(probe), probe.and_then(|probe| probe.storage.as_ref()));
+            let usage = probe.and_then(|probe| get_usage(probe, is_storage));
+            if is_storage || state == StoreState::Unusable {
+                let (device, problem) =
+                    (NamedDevice::new(log, device_id), storage.and_then(|storage| storage.problem.clone()));
+                capacity.devices.push(DeviceCapacity { device, state, usage: usage.unwrap_or_default(), problem });
+            }
+            let Some((usage, storage)) = usage.zip(storage) else {
+                capacity.unreported_device_count += 1;
+                return has_unknown_room |= state != StoreState::Unreachable;
+            };
+            let total = if is_storage { &mut capacity.storage } else { &mut capacity.workstations };
+            add_count(&mut total.pinned_bytes, usage.pinned_bytes);
+            add_count(&mut total.available_bytes, usage.available_bytes);
+            if state != StoreState::Unreachable {
+                add_count(&mut capacity.backlog.repair_file_count, storage.backlog.repair_file_count);
+                add_count(&mut capacity.backlog.move_file_count, storage.backlog.move_file_count);
+                add_count(&mut capacity.backlog.move_bytes, storage.backlog.move_bytes);
+            }
+            usages.insert(device_id, usage);
+        })
+        .await;
     capacity.devices.sort_by(|left, right| left.device.cmp(&right.device));
 
     let largest = usages.iter().map(|(&device_id, usage)| (usage.pinned_bytes, device_id)).max();
@@ -149,9 +149,10 @@ pub(crate) async fn compute_capacity(control: &Control, probes: &ProbeTable) -> 
         usages.remove(&device_id);
         let loss = measure_loss(control, device_id).await;
         let available_bytes = loss.compute_room(&usages);
-        let is_sufficient = loss.can_place_files(&usages, |ids| control.lock_replica().count_machines(ids));
+        let is_sufficient =
+            loss.can_place_files(&usages, |ids| control.read_replica(|replica| replica.count_machines(ids)));
         capacity.largest_device = Some(LargestDevice {
-            device: NamedDevice::new(control.lock_replica().log(), device_id),
+            device: control.read_log(|log| NamedDevice::new(log, device_id)),
             replaced_bytes: loss.replaced_bytes,
             available_bytes,
             is_loss_absorbable: (is_sufficient || !has_unknown_room).then_some(is_sufficient),
@@ -166,22 +167,23 @@ fn add_count(total: &mut u64, count: u64) {
 }
 
 async fn measure_loss(control: &Control, device_id: DeviceId) -> Loss {
-    let holdings = control.lock_replica().log().list_holdings(device_id);
+    let holdings = control.read_log(|log| log.list_holdings(device_id));
     let mut loss = Loss::default();
-    visit_with_replica(control, &holdings, |replica, (file_id, holding)| {
-        let is_needed = holding.is_pinned && replica.log().get_file_state(file_id) == FileState::Live;
-        let Some(file) = replica.get_file_durability(file_id).filter(|_| is_needed) else { return };
-        let copies = file.copies.iter().filter(|copy| copy.is_counted && copy.device_id != device_id);
-        let holders = Vec::from_iter(copies.map(|copy| copy.device_id));
-        if holders.len() < file.required_copy_count {
-            add_count(&mut loss.replaced_bytes, file.size_bytes);
-            for &holder in &holders {
-                add_count(loss.overlap_bytes.entry(holder).or_default(), file.size_bytes);
+    control
+        .visit_items(&holdings, |replica, (file_id, holding)| {
+            let is_needed = holding.is_pinned && replica.log().get_file_state(file_id) == FileState::Live;
+            let Some(file) = replica.get_file_durability(file_id).filter(|_| is_needed) else { return };
+            let copies = file.copies.iter().filter(|copy| copy.is_counted && copy.device_id != device_id);
+            let holders = Vec::from_iter(copies.map(|copy| copy.device_id));
+            if holders.len() < file.required_copy_count {
+                add_count(&mut loss.replaced_bytes, file.size_bytes);
+                for &holder in &holders {
+                    add_count(loss.overlap_bytes.entry(holder).or_default(), file.size_bytes);
+                }
+                loss.files.push((file.size_bytes, holders));
             }
-            loss.files.push((file.size_bytes, holders));
-        }
-    })
-    .await;
+        })
+        .await;
     loss.files.sort_by_key(|(size_bytes, _)| Reverse(*size_bytes));
     loss
 }

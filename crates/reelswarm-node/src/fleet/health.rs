@@ -62,32 +62,33 @@ pub(crate) async fn report_health(control: &Control, requester: DeviceId) -> Hea
 
 /// Returns the current devices of admins, as far as this device knows.
 pub(crate) fn list_admin_devices(control: &Control) -> Vec<DeviceId> {
-    let mut device_ids = Vec::from_iter(control.lock_replica().log().iter_current_device_ids());
+    let mut device_ids = control.list_current_devices();
     device_ids.retain(|&device_id| is_admin(control, device_id));
     device_ids
 }
 
 pub(crate) fn is_admin(control: &Control, device_id: DeviceId) -> bool {
-    let replica = control.lock_replica();
-    replica.log().get_device(device_id).is_some_and(|device| device.is_current && device.role == Role::Admin)
+    control
+        .read_log(|log| log.get_device(device_id).is_some_and(|device| device.is_current && device.role == Role::Admin))
 }
 
 async fn report_storage(control: &Control) -> StorageReport {
     let store_problem = check_store(control).await.err().map(|error| error.message);
-    let replica = control.lock_replica();
-    let (status, backlog) = (replica.get_storage_status(), replica.get_backlog());
-    let clone_problem = replica.is_clone_detected().then_some("another daemon runs a clone of its data directory");
-    StorageReport {
-        pinned_bytes: status.pinned_bytes,
-        available_bytes: status.available_bytes,
-        is_draining: status.is_draining,
-        problem: store_problem.or(replica.get_write_error().or(clone_problem).map(str::to_owned)),
-        backlog: Backlog {
-            repair_file_count: backlog.repair_file_count as u64,
-            move_file_count: backlog.move_file_count as u64,
-            move_bytes: backlog.move_bytes,
-        },
-    }
+    control.read_replica(|replica| {
+        let (status, backlog) = (replica.get_storage_status(), replica.get_backlog());
+        let clone_problem = replica.is_clone_detected().then_some("another daemon runs a clone of its data directory");
+        StorageReport {
+            pinned_bytes: status.pinned_bytes,
+            available_bytes: status.available_bytes,
+            is_draining: status.is_draining,
+            problem: store_problem.or(replica.get_write_error().or(clone_problem).map(str::to_owned)),
+            backlog: Backlog {
+                repair_file_count: backlog.repair_file_count as u64,
+                move_file_count: backlog.move_file_count as u64,
+                move_bytes: backlog.move_bytes,
+            },
+        }
+    })
 }
 
 /// Fails unless this device's piece store accepts a new file.

@@ -127,17 +127,13 @@ impl Fleet {
 
     /// Asks every device if this is an admin's, which takes 26 s at most in a group of 2,000.
     pub async fn survey_devices(&self) -> Arc<FleetStatus> {
-        let device_ids = if self.is_admin() {
-            self.0.control.lock_replica().log().iter_current_device_ids().collect()
-        } else {
-            self.select_devices()
-        };
+        let device_ids = if self.is_admin() { self.0.control.list_current_devices() } else { self.select_devices() };
         let ((), removed_devices) = tokio::join!(probe_devices(self, device_ids), self.list_removed_devices(None));
         let mut status = FleetStatus { removed_devices, ..FleetStatus::clone(&*self.publish_status().await) };
         if self.is_admin() {
             let Shared { control, transport, .. } = &*self.0;
             status.unknown_version_devices =
-                versions::list_unknown_devices(control.lock_replica().log(), transport, control.device_id());
+                control.read_log(|log| versions::list_unknown_devices(log, transport, control.device_id()));
         }
         Arc::new(status)
     }
@@ -168,7 +164,7 @@ impl Fleet {
 
     pub fn list_outdated_devices(&self) -> Vec<OutdatedDevice> {
         let Shared { control, transport, .. } = &*self.0;
-        versions::list_outdated_devices(control.lock_replica().log(), transport, control.device_id())
+        control.read_log(|log| versions::list_outdated_devices(log, transport, control.device_id()))
     }
 
     /// Returns the start time of the latest refresh. A syncing device starts none, because its log is incomplete.
@@ -193,19 +189,22 @@ impl Fleet {
     /// An admin always asks the storage devices.
     fn select_devices(&self) -> Vec<DeviceId> {
         let (Shared { control, transport, .. }, is_admin) = (&*self.0, self.is_admin());
-        let (replica, own_id) = (control.lock_replica(), control.device_id());
-        let (log, probes) = (replica.log(), self.0.probes.lock());
-        let is_required = |&id: &DeviceId| id == own_id || log.get_device_info(id).is_some_and(|info| info.is_storage);
-        let (mut device_ids, mut candidates): (Vec<_>, Vec<_>) =
-            log.iter_current_device_ids().partition(|id| is_admin && is_required(id));
-        let get_start_time = |device_id: &DeviceId| probes.get(device_id).map(|probe| probe.start_time);
-        candidates.retain(|&id| {
-            versions::get_wire_version(log, transport, own_id, id).is_some_and(|version| version < WIRE_VERSION)
-                || (is_admin && get_start_time(&id).is_none_or(|time| time.elapsed() >= PROBE_LIFETIME))
-        });
-        candidates.sort_by_key(get_start_time);
-        device_ids.extend(candidates.into_iter().take(MAX_SAMPLED_DEVICE_COUNT));
-        device_ids
+        let own_id = control.device_id();
+        control.read_log(|log| {
+            let probes = self.0.probes.lock();
+            let is_required =
+                |&id: &DeviceId| id == own_id || log.get_device_info(id).is_some_and(|info| info.is_storage);
+            let (mut device_ids, mut candidates): (Vec<_>, Vec<_>) =
+                log.iter_current_device_ids().partition(|id| is_admin && is_required(id));
+            let get_start_time = |device_id: &DeviceId| probes.get(device_id).map(|probe| probe.start_time);
+            candidates.retain(|&id| {
+                versions::get_wire_version(log, transport, own_id, id).is_some_and(|version| version < WIRE_VERSION)
+                    || (is_admin && get_start_time(&id).is_none_or(|time| time.elapsed() >= PROBE_LIFETIME))
+            });
+            candidates.sort_by_key(get_start_time);
+            device_ids.extend(candidates.into_iter().take(MAX_SAMPLED_DEVICE_COUNT));
+            device_ids
+        })
     }
 
     async fn publish_status(&self) -> Arc<FleetStatus> {

@@ -144,7 +144,7 @@ impl Fetcher for SwarmFetcher {
     }
 
     fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
-        let holders = FileAvailability::new(&self.control.lock_replica(), file_id).holders;
+        let holders = self.control.read_replica(|replica| FileAvailability::new(replica, file_id)).holders;
         holders.into_iter().map(|(device_id, _)| device_id).collect()
     }
 

@@ -16,7 +16,6 @@ use tokio::time::{Instant, timeout};
 use super::inventory::{Inventory, InventoryItem};
 use crate::control::Control;
 use crate::fleet::NamedDevice;
-use crate::rpc::{visit_with_log, visit_with_replica};
 
 /// `status` reuses a survey for this multiple of its duration, so that it can show the result of a slow one.
 const REUSE_FACTOR: u32 = 4;
@@ -44,8 +43,7 @@ struct SurveyResult {
 impl SurveyResult {
     /// A holder that was removed after its confirmation would otherwise count toward its own erasure.
     fn has_current_holders(&self, control: &Control) -> bool {
-        let replica = control.lock_replica();
-        self.holders.iter().all(|&holder| replica.log().is_current(holder))
+        control.read_log(|log| self.holders.iter().all(|&holder| log.is_current(holder)))
     }
 }
 
@@ -76,7 +74,7 @@ impl ErasureChecker {
         let result = result.ok().and_then(|result| result.ok()?).filter(|result| result.has_current_holders(control));
         let mut devices = Vec::new();
         for device_id in removed_ids {
-            let colocated_ids = list_colocated_devices(control.lock_replica().log(), device_id);
+            let colocated_ids = control.read_log(|log| list_colocated_devices(log, device_id));
             let confirmed_ids = result.as_ref().and_then(|result| result.confirmed_ids.get(&colocated_ids));
             let is_confirmed = |file_id: &FileId| confirmed_ids.is_some_and(|ids| ids.contains(file_id));
             let has_reported = control.has_final_inventory(device_id);
@@ -84,7 +82,7 @@ impl ErasureChecker {
             let dependent_file_count =
                 files.iter().filter(|(id, is_confirmable)| !(*is_confirmable && is_confirmed(id))).count();
             devices.push(RemovedDevice {
-                device: NamedDevice::new(control.lock_replica().log(), device_id),
+                device: control.read_log(|log| NamedDevice::new(log, device_id)),
                 is_safe_to_erase: has_reported && dependent_file_count == 0,
                 has_reported,
                 dependent_file_count,
@@ -96,10 +94,10 @@ impl ErasureChecker {
 }
 
 fn list_removed_devices(control: &Control) -> Vec<DeviceId> {
-    let replica = control.lock_replica();
-    let log = replica.log();
-    control.0.removals.inventories.lock().retain(|&device_id, _| log.has_valid_removal(device_id));
-    log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| log.has_valid_removal(*id)).collect()
+    control.read_log(|log| {
+        control.0.removals.inventories.lock().retain(|&device_id, _| log.has_valid_removal(device_id));
+        log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| log.has_valid_removal(*id)).collect()
+    })
 }
 
 /// Returns the current devices on the machine of `device_id`, which are erased with it. If the whole group runs on that
@@ -127,7 +125,7 @@ async fn survey_copies(control: Control) -> Arc<SurveyResult> {
     let (start_time, mut confirmed_ids) = (Instant::now(), BTreeMap::<_, BTreeSet<_>>::new());
     for device_id in list_removed_devices(&control) {
         let files = list_needed_files(&control, device_id).await.into_iter();
-        let colocated_ids = list_colocated_devices(control.lock_replica().log(), device_id);
+        let colocated_ids = control.read_log(|log| list_colocated_devices(log, device_id));
         let file_ids = confirmed_ids.entry(colocated_ids).or_default();
         file_ids.extend(files.filter_map(|(file_id, is_confirmable)| is_confirmable.then_some(file_id)));
     }
@@ -144,28 +142,28 @@ async fn survey_copies(control: Control) -> Arc<SurveyResult> {
 
 /// Returns the files of `device_id` that the group has to keep, each with whether confirmations would suffice.
 async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileId, bool)> {
-    let mut items = {
-        let replica = control.lock_replica();
-        let held_ids = replica.log().list_last_holdings(device_id).into_iter().map(|(file_id, _)| file_id);
+    let mut items = control.read_log(|log| {
+        let held_ids = log.list_last_holdings(device_id).into_iter().map(|(file_id, _)| file_id);
         // A `Share` can arrive without the holdings of its sharer.
-        let file_ids = held_ids.chain(replica.log().list_device_files(device_id));
+        let file_ids = held_ids.chain(log.list_device_files(device_id));
         let create_item = |file_id| InventoryItem { file_id, is_pinned: false, remaining_grace_seconds: None };
         BTreeMap::from_iter(file_ids.map(|file_id| (file_id, create_item(file_id))))
-    };
+    });
     let mut expired_ids = BTreeSet::new();
     if let Some(inventory) = control.get_final_inventory(device_id) {
         items.extend(inventory.iter_items().map(|item| (item.file_id, item)));
         expired_ids = list_expired_pins(control, &inventory).await;
     }
     let mut files = Vec::new();
-    visit_with_replica(control, &Vec::from_iter(items.into_values()), |replica, item| {
-        let is_in_grace_period = !expired_ids.contains(&item.file_id);
-        files.extend(
-            classify_item(replica, device_id, item, is_in_grace_period)
-                .map(|is_confirmable| (item.file_id, is_confirmable)),
-        );
-    })
-    .await;
+    control
+        .visit_items(&Vec::from_iter(items.into_values()), |replica, item| {
+            let is_in_grace_period = !expired_ids.contains(&item.file_id);
+            files.extend(
+                classify_item(replica, device_id, item, is_in_grace_period)
+                    .map(|is_confirmable| (item.file_id, is_confirmable)),
+            );
+        })
+        .await;
     files
 }
 
@@ -174,10 +172,11 @@ async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileI
 async fn list_expired_pins(control: &Control, inventory: &Inventory) -> BTreeSet<FileId> {
     let pins = inventory.iter_items().filter(|item| item.is_pinned && item.remaining_grace_seconds.is_none());
     let (pinned_ids, mut retracted_ids) = (Vec::from_iter(pins.map(|item| item.file_id)), BTreeSet::new());
-    visit_with_log(control, &pinned_ids, |log, file_id| {
-        retracted_ids.extend((log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
-    })
-    .await;
+    control
+        .visit_with_log(&pinned_ids, |log, file_id| {
+            retracted_ids.extend((log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
+        })
+        .await;
     if retracted_ids.is_empty() {
         return retracted_ids;
     }

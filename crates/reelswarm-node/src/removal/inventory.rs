@@ -97,7 +97,7 @@ impl Inventory {
     /// Whether the retraction of `file_id` may be in its grace period although the audit record lacks it, as it does for a
     /// file that this device never listed. Such a retraction counts for one grace period after the report.
     pub async fn has_undated_retraction(&self, control: &Control, file_id: FileId) -> bool {
-        let grace_period = control.lock_replica().grace_period();
+        let grace_period = control.read_replica(|replica| replica.grace_period());
         if self.time.elapsed() >= grace_period {
             return false;
         }
@@ -120,16 +120,24 @@ impl Inventory {
 
 impl Control {
     fn build_inventory_page(&self, previous_id: Option<FileId>) -> InventoryPage {
-        let replica = self.lock_replica();
-        let copies = replica.list_local_copies().into_iter().filter(|copy| Some(copy.file_id) > previous_id);
-        let items =
-            copies.filter(|copy| copy.is_pinned || copy.is_complete || copy.has_output).map(|copy| InventoryItem {
-                file_id: copy.file_id,
-                is_pinned: copy.is_pinned,
-                remaining_grace_seconds: replica.get_remaining_grace_period(copy.file_id).map(|time| time.as_secs()),
-            });
-        let items = Vec::from_iter(items.take(PAGE_ITEM_COUNT));
-        InventoryPage { previous_id, is_last: items.len() < PAGE_ITEM_COUNT, items, is_removed: replica.is_removed() }
+        self.read_replica(|replica| {
+            let copies = replica.list_local_copies().into_iter().filter(|copy| Some(copy.file_id) > previous_id);
+            let items =
+                copies.filter(|copy| copy.is_pinned || copy.is_complete || copy.has_output).map(|copy| InventoryItem {
+                    file_id: copy.file_id,
+                    is_pinned: copy.is_pinned,
+                    remaining_grace_seconds: replica
+                        .get_remaining_grace_period(copy.file_id)
+                        .map(|time| time.as_secs()),
+                });
+            let items = Vec::from_iter(items.take(PAGE_ITEM_COUNT));
+            InventoryPage {
+                previous_id,
+                is_last: items.len() < PAGE_ITEM_COUNT,
+                items,
+                is_removed: replica.is_removed(),
+            }
+        })
     }
 
     pub(crate) fn answer_inventory_query(
@@ -147,7 +155,7 @@ impl Control {
 
     /// Returns `None` if `device_id` does not answer, or runs an earlier build. A removed device learns of its removal.
     pub(crate) async fn query_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
-        let mut removal_proof = EntryList::from_iter(self.lock_replica().log().list_removal_proof(device_id));
+        let mut removal_proof = EntryList::from_iter(self.read_log(|log| log.list_removal_proof(device_id)));
         if !removal_proof.fits_guest_request() {
             // A removed device also receives its removal in the reply to its own request.
             removal_proof = EntryList::default();
@@ -178,7 +186,7 @@ impl Control {
     }
 
     pub(crate) fn accept_inventory_page(&self, peer: DeviceId, page: InventoryPage) -> ReportReply {
-        let is_removed = self.lock_replica().log().has_valid_removal(peer);
+        let is_removed = self.read_log(|log| log.has_valid_removal(peer));
         if !is_removed || !is_admin(self, self.device_id()) || self.has_final_inventory(peer) {
             return Ok(false);
         }

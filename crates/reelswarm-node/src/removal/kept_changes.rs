@@ -109,65 +109,63 @@ impl ChangeSelector<'_> {
         control: &Control,
         author_ids: &BTreeSet<DeviceId>,
     ) -> Result<(Vec<KeptChange>, bool), NodeError> {
-        let sibling_ids = {
-            let replica = control.lock_replica();
-            let member_ids = BTreeSet::from_iter(author_ids.iter().filter_map(|&id| replica.log().get_member_id(id)));
-            member_ids
-                .into_iter()
-                .flat_map(|id| replica.log().list_covered_devices(RemovalTarget::Member(id)))
-                .collect()
-        };
+        let sibling_ids = control.read_log(|log| {
+            let member_ids = BTreeSet::from_iter(author_ids.iter().filter_map(|&id| log.get_member_id(id)));
+            member_ids.into_iter().flat_map(|id| log.list_covered_devices(RemovalTarget::Member(id))).collect()
+        });
         let mut receipts = read_receipts(control, &sibling_ids).await?;
         if let Some(max_age) = self.max_age {
             add_witnessed_receipts(control, author_ids, max_age, &mut receipts).await;
         }
-        let (replica, now) = (control.lock_replica(), get_unix_seconds());
-        let log = replica.log();
-        let min_retraction_time = now.saturating_sub(self.grace_period.as_secs());
-        let named_ids = BTreeSet::from_iter(self.files.iter().filter_map(|selector| selector.parse::<FileId>().ok()));
-        // The audit record can have gaps.
-        for &author in author_ids {
-            for file in log.list_device_files(author).into_iter().filter_map(|file_id| log.get_file(file_id)) {
-                let change = FileChange { author, file_id: file.file_id, is_retraction: false };
-                receipts.entry(change).or_insert((file.description.name, file.description.shared_at_unix_seconds));
+        let now = get_unix_seconds();
+        control.read_log(|log| {
+            let min_retraction_time = now.saturating_sub(self.grace_period.as_secs());
+            let named_ids =
+                BTreeSet::from_iter(self.files.iter().filter_map(|selector| selector.parse::<FileId>().ok()));
+            // The audit record can have gaps.
+            for &author in author_ids {
+                for file in log.list_device_files(author).into_iter().filter_map(|file_id| log.get_file(file_id)) {
+                    let change = FileChange { author, file_id: file.file_id, is_retraction: false };
+                    receipts.entry(change).or_insert((file.description.name, file.description.shared_at_unix_seconds));
+                }
             }
-        }
-        let mut undated_changes = correct_reissue_times(log, &mut receipts, min_retraction_time);
-        for change in log.list_sibling_retractions(sibling_ids) {
-            if let (false, Some(file)) = (receipts.contains_key(&change), log.get_file(change.file_id)) {
-                receipts.insert(change, (file.description.name, file.description.shared_at_unix_seconds));
-                undated_changes.insert(change);
+            let mut undated_changes = correct_reissue_times(log, &mut receipts, min_retraction_time);
+            for change in log.list_sibling_retractions(sibling_ids) {
+                if let (false, Some(file)) = (receipts.contains_key(&change), log.get_file(change.file_id)) {
+                    receipts.insert(change, (file.description.name, file.description.shared_at_unix_seconds));
+                    undated_changes.insert(change);
+                }
             }
-        }
-        for &author in author_ids {
-            for &file_id in &named_ids {
-                receipts.entry(FileChange { author, file_id, is_retraction: true }).or_default();
+            for &author in author_ids {
+                for &file_id in &named_ids {
+                    receipts.entry(FileChange { author, file_id, is_retraction: true }).or_default();
+                }
             }
-        }
-        let has_unidentified_files = author_ids.iter().any(|&author| {
-            let known_ids = receipts.keys().map(|change| change.file_id);
-            !log.list_unidentified_retractions(author, known_ids).as_slice().is_empty()
-        });
-        receipts.retain(|change, (_, received_at)| {
-            let is_selectable = *received_at >= min_retraction_time
-                || undated_changes.contains(change)
-                || named_ids.contains(&change.file_id);
-            author_ids.contains(&change.author)
-                && (!change.is_retraction || (is_selectable && log.is_change_valid(*change)))
-        });
-        let retracted_ids =
-            BTreeSet::from_iter(receipts.keys().filter(|change| change.is_retraction).map(|change| change.file_id));
-        let changes = receipts.into_iter().map(|(change, (name, received_at))| KeptChange {
-            change,
-            name,
-            received_at,
-            is_time_exact: !undated_changes.contains(&change),
-            is_listed: log.get_file_state(change.file_id).is_listed(),
-        });
-        let is_candidate = |kept: &KeptChange| {
-            retracted_ids.contains(&kept.change.file_id) || (kept.is_listed && log.is_change_valid(kept.change))
-        };
-        Ok((changes.filter(is_candidate).collect(), has_unidentified_files))
+            let has_unidentified_files = author_ids.iter().any(|&author| {
+                let known_ids = receipts.keys().map(|change| change.file_id);
+                !log.list_unidentified_retractions(author, known_ids).as_slice().is_empty()
+            });
+            receipts.retain(|change, (_, received_at)| {
+                let is_selectable = *received_at >= min_retraction_time
+                    || undated_changes.contains(change)
+                    || named_ids.contains(&change.file_id);
+                author_ids.contains(&change.author)
+                    && (!change.is_retraction || (is_selectable && log.is_change_valid(*change)))
+            });
+            let retracted_ids =
+                BTreeSet::from_iter(receipts.keys().filter(|change| change.is_retraction).map(|change| change.file_id));
+            let changes = receipts.into_iter().map(|(change, (name, received_at))| KeptChange {
+                change,
+                name,
+                received_at,
+                is_time_exact: !undated_changes.contains(&change),
+                is_listed: log.get_file_state(change.file_id).is_listed(),
+            });
+            let is_candidate = |kept: &KeptChange| {
+                retracted_ids.contains(&kept.change.file_id) || (kept.is_listed && log.is_change_valid(kept.change))
+            };
+            Ok((changes.filter(is_candidate).collect(), has_unidentified_files))
+        })
     }
 }
 
@@ -190,7 +188,7 @@ pub(crate) async fn list_expired_retractions(
     control: &Control,
     grace_period: Duration,
 ) -> Result<BTreeSet<FileChange>, NodeError> {
-    let mut changes = control.lock_replica().log().list_finalizable_retractions();
+    let mut changes = control.read_log(|log| log.list_finalizable_retractions());
     let author_ids = changes.iter().map(|change| change.author).collect();
     let receipts = read_receipts(control, &author_ids).await?;
     let max_time = get_unix_seconds().saturating_sub(grace_period.as_secs());
@@ -210,8 +208,7 @@ fn select_file<'a>(
 /// Fails if undoing `changes` would split the index (I15), because a device may run a release that ignores it.
 fn check_release_support(control: &Control, changes: &[KeptChange]) -> Result<(), NodeError> {
     let Some(transport) = control.0.transport.get().and_then(WeakTransport::upgrade) else { return Ok(()) };
-    let replica = control.lock_replica();
-    let log = replica.log();
+    control.read_log(|log| {
     let other_ids = log.list_unselected_files(&Vec::from_iter(changes.iter().map(|kept| kept.change)));
     let is_outdated = |id: &DeviceId| {
         changes.iter().all(|kept| kept.change.author != *id)
@@ -229,6 +226,7 @@ fn check_release_support(control: &Control, changes: &[KeptChange]) -> Result<()
         other_ids.len(),
         name_devices(devices.iter())
     )))
+})
 }
 
 /// Runs `command`, which undoes `changes`, and returns a warning for each file that does not come back.
@@ -248,29 +246,27 @@ pub(crate) async fn run_undoing_command(
     let is_awaited =
         |log: &Log, file_id| log.find_restorable_share(file_id).is_none() && !log.is_validly_retracted(file_id);
     let compacted_ids =
-        Vec::from_iter(names.keys().copied().filter(|&id| control.lock_replica().log().get_file(id).is_none()));
+        Vec::from_iter(names.keys().copied().filter(|&id| control.read_log(|log| log.get_file(id).is_none())));
     control.run_command(command).await?;
 
     let have_all_arrived =
-        || compacted_ids.iter().all(|&id| !is_awaited(control.lock_replica().log(), id)).then_some(());
+        || compacted_ids.iter().all(|&id| !control.read_log(|log| is_awaited(log, id))).then_some(());
     // The files that are still missing after the timeout get a warning.
     let _ = timeout(REPUBLICATION_TIMEOUT, control.wait_until(have_all_arrived)).await;
     for file_id in compacted_ids {
-        let needs_restoration = {
-            let replica = control.lock_replica();
+        let needs_restoration = control.read_log(|log| {
             let share = FileChange { author: file_id.device(), file_id, is_retraction: false };
-            let log = replica.log();
             let is_complete = log.is_change_valid(share) && log.list_restorable_grants(file_id).is_empty();
             !is_awaited(log, file_id) && !log.get_file_state(file_id).is_retracted() && !is_complete
-        };
+        });
         if needs_restoration {
             control.run_command(Command::RestoreShare { file_id, root_key: root_key.clone() }).await?;
         }
     }
-    let replica = control.lock_replica();
-    let missing_files = names.into_iter().filter(|(file_id, _)| !replica.log().get_file_state(*file_id).is_listed());
+    control.read_log(|log| {
+    let missing_files = names.into_iter().filter(|(file_id, _)| !log.get_file_state(*file_id).is_listed());
     let describe_file = |(file_id, name)| {
-        let reason = if is_awaited(replica.log(), file_id) {
+        let reason = if is_awaited(log, file_id) {
             "no running device has a copy within its grace period; once one starts, `reelswarm unconfirmed` or `reelswarm voided` lists the file"
         } else {
             "another retraction or a rejection still hides it"
@@ -278,6 +274,7 @@ pub(crate) async fn run_undoing_command(
         format!("file {name:?} is not listed again: {reason}")
     };
     Ok(missing_files.map(describe_file).collect())
+})
 }
 
 /// Lists again a voided file, or one whose retraction the removal of its author has kept. Returns its ID, and
@@ -289,7 +286,7 @@ pub async fn restore_file(
     root_key_path: Option<&Path>,
 ) -> Result<(FileId, bool), NodeError> {
     let root_key = control.load_root_key(root_key_path).await?;
-    let removed_ids = control.lock_replica().log().list_removed_devices();
+    let removed_ids = control.read_log(|log| log.list_removed_devices());
     let files = [selector.to_owned()];
     let (mut retractions, _) =
         ChangeSelector { max_age: None, files: &files, grace_period }.list_candidates(control, &removed_ids).await?;

@@ -7,7 +7,6 @@ use reelswarm_log::FileState;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
-use crate::rpc::visit_with_log;
 use crate::sharing::KeySurvey;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,17 +22,18 @@ pub(crate) async fn list_lost_files(control: &Control, removed_ids: &BTreeSet<De
     let mut files = Vec::new();
     for group in &survey.groups {
         let is_key_lost = are_all_removed(survey.index.iter_devices(&group.holders).map(|(id, _)| id).collect());
-        visit_with_log(control, &group.file_ids, |log, file_id| {
-            let mut holder_ids = BTreeSet::from_iter(log.list_holders(file_id).into_iter().map(|(id, _)| id));
-            // A `Share` can arrive before the holdings of its sharer.
-            if holder_ids.is_empty() {
-                holder_ids.insert(file_id.device());
-            }
-            if is_key_lost || are_all_removed(holder_ids) {
-                files.extend(log.get_file(file_id).map(|file| LostFile { file_id, name: file.description.name }));
-            }
-        })
-        .await;
+        control
+            .visit_with_log(&group.file_ids, |log, file_id| {
+                let mut holder_ids = BTreeSet::from_iter(log.list_holders(file_id).into_iter().map(|(id, _)| id));
+                // A `Share` can arrive before the holdings of its sharer.
+                if holder_ids.is_empty() {
+                    holder_ids.insert(file_id.device());
+                }
+                if is_key_lost || are_all_removed(holder_ids) {
+                    files.extend(log.get_file(file_id).map(|file| LostFile { file_id, name: file.description.name }));
+                }
+            })
+            .await;
     }
     files.sort_by(|left, right| left.name.cmp(&right.name));
     files

@@ -119,50 +119,51 @@ pub async fn plan_removal(
 }
 
 fn select_devices(control: &Control, selector: TargetSelector, kept: KeptDevices) -> Result<RemovalPlan, NodeError> {
-    let replica = control.lock_replica();
-    let log = replica.log();
-    let target = selector.select_target(log, &DEVICES, |device_id| !log.has_valid_removal(device_id))?;
-    let mut device_ids = log.list_covered_devices(target);
-    device_ids.retain(|&device_id| !log.has_valid_removal(device_id));
-    // A removed device has no links, so it could not publish its own removal.
-    if device_ids.contains(&control.device_id()) {
-        let message = "a device cannot remove itself; run the command on another admin's device";
-        return Err(NodeError::new(ErrorKind::NotPermitted, message));
-    }
-    let mut admitted_ids = BTreeSet::new();
-    if let (RemovalTarget::Device(device_id), KeptDevices::Selected(selectors)) = (target, kept) {
-        let candidates = list_admitted_siblings(log, device_id, &[]);
-        let select =
-            |selector: &String| select_candidate(candidates.iter().map(|&id| (id, None)), selector, &ADMITTED_DEVICES);
-        let kept_ids: Result<Vec<_>, _> = selectors.iter().map(select).chain([Ok(control.device_id())]).collect();
-        admitted_ids = list_admitted_siblings(log, device_id, &kept_ids?);
-    }
-    device_ids.extend(&admitted_ids);
-    let founder_ids = device_ids.iter().flat_map(|&device_id| log.list_admitted_devices(device_id));
-    let member_ids: BTreeSet<_> = founder_ids.map(MemberId::from_founder).collect();
-    let admitted_members = log.list_members().into_iter().filter(|member| member_ids.contains(&member.member_id));
-    let describe_device = |&device_id: &DeviceId| {
-        let info = log.get_device_info(device_id).cloned().unwrap_or_default();
-        AdmittedDevice { device_id, site: info.site, addresses: info.addresses }
-    };
-    let ended_member = match target {
-        RemovalTarget::Device(device_id) => log.get_device(device_id).filter(|device| {
-            let mut sibling_ids = log.list_covered_devices(RemovalTarget::Member(device.member_id)).into_iter();
-            device.is_current && sibling_ids.all(|id| device_ids.contains(&id) || !log.is_current(id))
-        }),
-        RemovalTarget::Member(_) => None,
-    };
-    Ok(RemovalPlan {
-        ended_member: ended_member.map(|device| device.member_name.to_owned()),
-        undone_effects: Vec::new(),
-        lost_files: Vec::new(),
-        undone_changes: None,
-        expired_retractions: BTreeSet::new(),
-        admitted_devices: admitted_ids.iter().map(describe_device).collect(),
-        admitted_members: admitted_members.map(|member| member.name).collect(),
-        warnings: list_root_key_warnings(log, device_ids.iter().copied()),
-        targets: admitted_ids.into_iter().map(RemovalTarget::Device).chain([target]).collect(),
-        device_ids,
+    control.read_log(|log| {
+        let target = selector.select_target(log, &DEVICES, |device_id| !log.has_valid_removal(device_id))?;
+        let mut device_ids = log.list_covered_devices(target);
+        device_ids.retain(|&device_id| !log.has_valid_removal(device_id));
+        // A removed device has no links, so it could not publish its own removal.
+        if device_ids.contains(&control.device_id()) {
+            let message = "a device cannot remove itself; run the command on another admin's device";
+            return Err(NodeError::new(ErrorKind::NotPermitted, message));
+        }
+        let mut admitted_ids = BTreeSet::new();
+        if let (RemovalTarget::Device(device_id), KeptDevices::Selected(selectors)) = (target, kept) {
+            let candidates = list_admitted_siblings(log, device_id, &[]);
+            let select = |selector: &String| {
+                select_candidate(candidates.iter().map(|&id| (id, None)), selector, &ADMITTED_DEVICES)
+            };
+            let kept_ids: Result<Vec<_>, _> = selectors.iter().map(select).chain([Ok(control.device_id())]).collect();
+            admitted_ids = list_admitted_siblings(log, device_id, &kept_ids?);
+        }
+        device_ids.extend(&admitted_ids);
+        let founder_ids = device_ids.iter().flat_map(|&device_id| log.list_admitted_devices(device_id));
+        let member_ids: BTreeSet<_> = founder_ids.map(MemberId::from_founder).collect();
+        let admitted_members = log.list_members().into_iter().filter(|member| member_ids.contains(&member.member_id));
+        let describe_device = |&device_id: &DeviceId| {
+            let info = log.get_device_info(device_id).cloned().unwrap_or_default();
+            AdmittedDevice { device_id, site: info.site, addresses: info.addresses }
+        };
+        let ended_member = match target {
+            RemovalTarget::Device(device_id) => log.get_device(device_id).filter(|device| {
+                let mut sibling_ids = log.list_covered_devices(RemovalTarget::Member(device.member_id)).into_iter();
+                device.is_current && sibling_ids.all(|id| device_ids.contains(&id) || !log.is_current(id))
+            }),
+            RemovalTarget::Member(_) => None,
+        };
+        Ok(RemovalPlan {
+            ended_member: ended_member.map(|device| device.member_name.to_owned()),
+            undone_effects: Vec::new(),
+            lost_files: Vec::new(),
+            undone_changes: None,
+            expired_retractions: BTreeSet::new(),
+            admitted_devices: admitted_ids.iter().map(describe_device).collect(),
+            admitted_members: admitted_members.map(|member| member.name).collect(),
+            warnings: list_root_key_warnings(log, device_ids.iter().copied()),
+            targets: admitted_ids.into_iter().map(RemovalTarget::Device).chain([target]).collect(),
+            device_ids,
+        })
     })
 }
 
@@ -174,9 +175,9 @@ pub async fn execute_removal(
     root_key_path: Option<&Path>,
 ) -> Result<(), NodeError> {
     let root_key = control.load_root_key(root_key_path).await?;
-    plan.targets
-        .iter()
-        .try_for_each(|&target| control.lock_replica().check_removal_authority(target, root_key.as_deref()))?;
+    plan.targets.iter().try_for_each(|&target| {
+        control.read_replica(|replica| replica.check_removal_authority(target, root_key.as_deref()))
+    })?;
     plan.check_member_end(is_forced)?;
     if !is_forced {
         control.check_removal(&plan.targets, &plan.device_ids).await?;

@@ -89,7 +89,7 @@ impl EffectReview {
         effects: &[EffectSummary],
         mut device_ids: BTreeSet<DeviceId>,
     ) {
-        device_ids.retain(|&device_id| control.lock_replica().log().has_valid_removal(device_id));
+        device_ids.retain(|&device_id| control.read_log(|log| log.has_valid_removal(device_id)));
         self.reviewed_ids.lock().extend(device_ids);
         let current_ids = BTreeSet::from_iter(list_unconfirmed_effects(control).iter().map(|effect| effect.effect_id));
         let mut shown_ids = self.shown_ids.lock();
@@ -140,13 +140,12 @@ impl EffectReview {
         let (target, effects) = list_target_effects(control, request.target)?;
         let get_target = |effect| if let Effect::Suspension(target) = effect { Some(target) } else { None };
         let kept_targets = select_subjects(&effects, request.exceptions, "suspension", get_target)?;
-        let (device_ids, was_rejected) = {
-            let replica = control.lock_replica();
-            let (log, mut device_ids) = (replica.log(), replica.log().list_decided_devices(target));
+        let (device_ids, was_rejected) = control.read_log(|log| {
+            let (log, mut device_ids) = (log, log.list_decided_devices(target));
             device_ids.retain(|&device_id| log.has_valid_removal(device_id));
             let was_rejected = device_ids.iter().all(|&device_id| log.has_valid_reject(device_id));
             (device_ids, was_rejected)
-        };
+        });
         let mut shown_effects = self.select_shown_effects(&effects, request.effect_ids);
         // The reaction to a theft needs no review.
         if request.effect_ids.is_none() && !device_ids.iter().any(|id| self.reviewed_ids.lock().contains(id)) {
@@ -180,8 +179,7 @@ impl EffectReview {
 }
 
 pub fn list_unconfirmed_effects(control: &Control) -> Vec<EffectSummary> {
-    let replica = control.lock_replica();
-    replica.log().list_unconfirmed_effects().iter().map(|effect| summarize_effect(replica.log(), effect)).collect()
+    control.read_log(|log| log.list_unconfirmed_effects().iter().map(|effect| summarize_effect(log, effect)).collect())
 }
 
 /// Returns the unconfirmed effects of the devices that a removal of `selector` covers or would cover, followed by their
@@ -191,9 +189,7 @@ pub async fn review_effects(
     selector: TargetSelector<'_>,
     kept: ChangeSelector<'_>,
 ) -> Result<(Vec<EffectSummary>, BTreeSet<DeviceId>), NodeError> {
-    let (effects, device_ids) = {
-        let replica = control.lock_replica();
-        let log = replica.log();
+    let (effects, device_ids) = control.read_log(|log| {
         let (effects, device_ids) = if selector.member.is_none() && selector.device.is_none() {
             (log.list_unconfirmed_effects(), log.list_removed_devices())
         } else {
@@ -206,31 +202,35 @@ pub async fn review_effects(
                 if decided_ids.is_empty() { list_included_devices(log, target) } else { decided_ids },
             )
         };
-        (Vec::from_iter(effects.iter().map(|effect| summarize_effect(log, effect))), device_ids)
-    };
+        Ok::<_, NodeError>((Vec::from_iter(effects.iter().map(|effect| summarize_effect(log, effect))), device_ids))
+    })?;
     let (changes, _) = kept.select_changes(control, &device_ids).await?;
     Ok(([effects, summarize_changes(control, &changes)].concat(), device_ids))
 }
 
 fn list_target_effects(control: &Control, selector: TargetSelector) -> Result<(RemovalTarget, Effects), NodeError> {
-    let replica = control.lock_replica();
-    let log = replica.log();
-    let target = selector.select_target(log, &REMOVED_DEVICES, |device_id| log.has_valid_removal(device_id))?;
-    Ok((
-        target,
-        log.list_target_effects(target).into_iter().map(|effect| (effect, summarize_effect(log, &effect))).collect(),
-    ))
+    control.read_log(|log| {
+        let target = selector.select_target(log, &REMOVED_DEVICES, |device_id| log.has_valid_removal(device_id))?;
+        Ok((
+            target,
+            log.list_target_effects(target)
+                .into_iter()
+                .map(|effect| (effect, summarize_effect(log, &effect)))
+                .collect(),
+        ))
+    })
 }
 
 fn compare_effects(control: &Control, target: RemovalTarget, previous_effects: Effects) -> DecisionOutcome {
-    let replica = control.lock_replica();
-    let remaining = replica.log().list_target_effects(target);
-    let ended_effects = previous_effects.into_iter().filter(|(effect, _)| remaining.binary_search(effect).is_err());
-    DecisionOutcome {
-        effects: ended_effects.map(|(_, summary)| summary).collect(),
-        remaining_effects: remaining.iter().map(|effect| summarize_effect(replica.log(), effect)).collect(),
-        warnings: Vec::new(),
-    }
+    control.read_log(|log| {
+        let remaining = log.list_target_effects(target);
+        let ended_effects = previous_effects.into_iter().filter(|(effect, _)| remaining.binary_search(effect).is_err());
+        DecisionOutcome {
+            effects: ended_effects.map(|(_, summary)| summary).collect(),
+            remaining_effects: remaining.iter().map(|effect| summarize_effect(log, effect)).collect(),
+            warnings: Vec::new(),
+        }
+    })
 }
 
 /// Resolves each of `selectors` among the `effects` for which `get_subject` returns a value.
@@ -253,20 +253,21 @@ fn select_subjects<T: Copy>(
 }
 
 pub(crate) fn summarize_changes(control: &Control, changes: &[KeptChange]) -> Vec<EffectSummary> {
-    let replica = control.lock_replica();
-    let summarize_change = |KeptChange { change, name, .. }: &KeptChange| {
-        let (kind, effect) = if change.is_retraction {
-            (EffectKind::Retraction, Effect::Withdrawal(change.file_id))
-        } else {
-            (EffectKind::Share, Effect::Share(change.file_id))
+    control.read_log(|log| {
+        let summarize_change = |KeptChange { change, name, .. }: &KeptChange| {
+            let (kind, effect) = if change.is_retraction {
+                (EffectKind::Retraction, Effect::Withdrawal(change.file_id))
+            } else {
+                (EffectKind::Share, Effect::Share(change.file_id))
+            };
+            let effect = UnconfirmedEffect { author: change.author, effect };
+            EffectSummary {
+                is_kept: true,
+                ..build_summary(log, &effect, kind, change.file_id.to_string(), name.clone())
+            }
         };
-        let effect = UnconfirmedEffect { author: change.author, effect };
-        EffectSummary {
-            is_kept: true,
-            ..build_summary(replica.log(), &effect, kind, change.file_id.to_string(), name.clone())
-        }
-    };
-    changes.iter().map(summarize_change).collect()
+        changes.iter().map(summarize_change).collect()
+    })
 }
 
 fn summarize_effect(log: &Log, effect: &UnconfirmedEffect) -> EffectSummary {

@@ -15,7 +15,7 @@ use super::check::is_kept;
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
-use crate::rpc::{ping_devices, visit_with_replica};
+use crate::rpc::ping_devices;
 
 const REVIEW_INTERVAL: Duration = Duration::from_mins(1);
 /// How long `gc` waits for the first reconciliation after a start.
@@ -69,7 +69,7 @@ pub(crate) async fn run_cache_reviews(control: Control) {
 /// Returns the cached copies whose outputs are not known to be unchanged now. `has_output` can be a minute old, and users
 /// delete an output just before `gc`.
 async fn find_unverified_outputs(control: &Control) -> BTreeSet<FileId> {
-    let mut copies = control.lock_replica().list_local_copies();
+    let mut copies = control.read_replica(|replica| replica.list_local_copies());
     copies.retain(|copy| copy.is_complete && !copy.is_pinned && copy.has_output);
     let mut file_ids = BTreeSet::from_iter(copies.iter().map(|copy| copy.file_id));
     let deadline = Instant::now() + OUTPUT_CHECK_TIMEOUT;
@@ -86,20 +86,21 @@ async fn find_unverified_outputs(control: &Control) -> BTreeSet<FileId> {
 
 /// The outputs of `unverified_ids` do not count. The `copies` of each file are only its pins.
 async fn list_cached_files(control: &Control, unverified_ids: &BTreeSet<FileId>) -> Vec<FileDurability> {
-    let mut copies = control.lock_replica().list_local_copies();
+    let mut copies = control.read_replica(|replica| replica.list_local_copies());
     copies.retain(|copy| {
         copy.is_complete && !copy.is_pinned && (!copy.has_output || unverified_ids.contains(&copy.file_id))
     });
     let (file_ids, mut files) = (Vec::from_iter(copies.iter().map(|copy| copy.file_id)), Vec::new());
-    visit_with_replica(control, &file_ids, |replica, file_id| {
-        if is_kept(replica.log().get_file_state(file_id))
-            && let Some(mut file) = replica.get_file_durability(file_id)
-        {
-            file.copies.retain(|copy| copy.is_pinned);
-            files.push(file);
-        }
-    })
-    .await;
+    control
+        .visit_items(&file_ids, |replica, file_id| {
+            if is_kept(replica.log().get_file_state(file_id))
+                && let Some(mut file) = replica.get_file_durability(file_id)
+            {
+                file.copies.retain(|copy| copy.is_pinned);
+                files.push(file);
+            }
+        })
+        .await;
     files
 }
 
@@ -120,7 +121,7 @@ impl Control {
             self.find_unconfirmed_cache().await
         } else {
             // Nothing on the disk shows that it was rolled back to a time before a copy became a pin.
-            let copies = self.lock_replica().list_local_copies().into_iter();
+            let copies = self.read_replica(|replica| replica.list_local_copies().into_iter());
             copies.filter(|copy| copy.is_complete && !copy.is_pinned).map(|copy| copy.file_id).collect()
         };
         let (_guard, kept_count) = (REPORT_LOCK.lock().await, kept_ids.len());

@@ -85,7 +85,7 @@ async fn join_task(tasks: &mut JoinSet<Event>) -> Option<Event> {
 impl Driver {
     /// Returns the time of the next tick.
     fn execute_actions(&mut self) -> Instant {
-        let mut replica = self.control.lock_replica();
+        let mut replica = self.control.0.replica.lock();
         let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
         self.control.0.has_log_backlog.store(replica.synchronizer().has_backlog(), Ordering::Relaxed);
         let deadline = replica.get_next_deadline();
@@ -144,7 +144,7 @@ impl Driver {
         self.writes.spawn(async move {
             let Err(error) = control.commit_batch(batch).await else { return Event::WriteCompleted };
             // The replica retries, and the log file may be on the same full volume.
-            if control.lock_replica().get_write_error().is_none() {
+            if control.read_replica(|replica| replica.get_write_error().is_none()) {
                 tracing::error!(%error, "cannot write the entry database");
             }
             Event::WriteFailed { is_out_of_space: error.kind == ErrorKind::NoSpace, reason: error.message }
@@ -174,7 +174,7 @@ impl Driver {
             }
         }
         // The audit record needs the changes of the last write. No further write may start.
-        let actions = Vec::from_iter(std::iter::from_fn(|| self.control.lock_replica().poll_action()));
+        let actions = Vec::from_iter(std::iter::from_fn(|| self.control.0.replica.lock().poll_action()));
         for action in actions.into_iter().filter(|action| matches!(action, Action::NotifyChange { .. })) {
             self.execute_action(action);
         }

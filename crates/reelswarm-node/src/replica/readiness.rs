@@ -57,7 +57,7 @@ impl Control {
 
     /// Whether this process has ever been [`NodeState::Ready`].
     pub(crate) fn has_reconciled(&self) -> bool {
-        self.lock_replica().synchronizer().has_reached_group()
+        self.read_replica(|replica| replica.synchronizer().has_reached_group())
     }
 
     /// Returns [`NodeState::Ready`] or [`NodeState::Isolated`].
@@ -105,9 +105,10 @@ impl Control {
     /// Returns whether another device has stored this device's retractions, grants and removals, after a brief wait.
     pub(crate) async fn confirm_propagation(&self) -> bool {
         let result = self.wait_until(|| {
-            let replica = self.lock_replica();
-            let is_propagated = replica.synchronizer().is_propagated();
-            (is_propagated || replica.get_sync_state() == SyncState::Isolated).then_some(is_propagated)
+            self.read_replica(|replica| {
+                let is_propagated = replica.synchronizer().is_propagated();
+                (is_propagated || replica.get_sync_state() == SyncState::Isolated).then_some(is_propagated)
+            })
         });
         timeout(PROPAGATION_TIMEOUT, result).await.unwrap_or(false)
     }

@@ -86,18 +86,17 @@ pub(crate) async fn add_witnessed_receipts(
     max_age: Duration,
     receipts: &mut Receipts,
 ) {
-    let witness_ids: BTreeSet<_> = {
-        let replica = control.lock_replica();
+    let witness_ids: BTreeSet<_> = control.read_replica(|replica| {
         let is_witness = |id: &DeviceId| {
             !author_ids.contains(id)
                 && replica.log().may_receive_keys(*id)
                 && replica.synchronizer().get_presence(*id) != Presence::Unreachable
         };
         replica.log().iter_current_device_ids().filter(is_witness).collect()
-    };
+    });
     for &author in author_ids {
         let known_ids = receipts.keys().map(|change| change.file_id);
-        let ranges = control.lock_replica().log().list_unidentified_retractions(author, known_ids);
+        let ranges = control.read_log(|log| log.list_unidentified_retractions(author, known_ids));
         let ranges = ShareRanges::from_iter(ranges.as_slice().iter().copied().take(MAX_QUERIED_RANGE_COUNT));
         if ranges.as_slice().is_empty() {
             continue;

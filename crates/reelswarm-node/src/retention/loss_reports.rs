@@ -30,7 +30,8 @@ impl<'a> LossReporter<'a> {
 
     /// Returns once another holder has replaced this device's copy.
     pub async fn report_lost_copy(&mut self, file_id: FileId) -> Result<(), NodeError> {
-        let size_bytes = self.control.lock_replica().get_local_copy(file_id).map_or(0, |copy| copy.size_bytes);
+        let size_bytes =
+            self.control.read_replica(|replica| replica.get_local_copy(file_id).map_or(0, |copy| copy.size_bytes));
         self.send_report(FileRef::new(file_id), &self.list_holders(file_id), size_bytes).await
     }
 
@@ -47,11 +48,10 @@ impl<'a> LossReporter<'a> {
     pub async fn release_inaccessible_pin(&mut self, file_id: FileId) -> Result<(), NodeError> {
         self.report_lost_copy(file_id).await?;
         let (control, holders) = (self.control, self.list_holders(file_id));
-        let excluded_ids = {
-            let replica = control.lock_replica();
+        let excluded_ids = control.read_replica(|replica| {
             let is_successor = |id| holders.contains(&id) && replica.count_machines(&[control.device_id(), id]) == 2;
             BTreeSet::from_iter(replica.log().iter_current_device_ids().filter(|&id| !is_successor(id)))
-        };
+        });
         let survey = control.survey_copies(vec![file_id], &excluded_ids, MIN_COPY_COUNT.into()).await;
         if !survey.unconfirmed_ids.is_empty() {
             return Err(NodeError::other("too few machines confirm their pins"));
@@ -61,7 +61,9 @@ impl<'a> LossReporter<'a> {
     }
 
     fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
-        self.control.lock_replica().get_retained_pin_task(file_id, None).map(|task| task.holders).unwrap_or_default()
+        self.control.read_replica(|replica| {
+            replica.get_retained_pin_task(file_id, None).map(|task| task.holders).unwrap_or_default()
+        })
     }
 
     async fn send_report(&mut self, file_ref: FileRef, holders: &[DeviceId], size_bytes: u64) -> Result<(), NodeError> {

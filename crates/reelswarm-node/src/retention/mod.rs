@@ -69,15 +69,16 @@ struct HeldFile {
 impl HeldFile {
     /// Returns `None` unless this device's copy of `file_id` is in its grace period.
     fn load(control: &Control, file_id: FileId) -> Option<Self> {
-        let replica = control.lock_replica();
-        let (mut entries, mut total_bytes) = (replica.list_recovery_entries(file_id)?, 0);
-        entries.sort_by_key(VerifiedEntry::kind);
-        entries.retain(|entry| {
-            total_bytes += entry.as_bytes().len() + ENTRY_PREFIX_BYTES;
-            total_bytes <= MAX_ENTRY_LIST_BYTES
-        });
-        let remaining_grace_period = replica.get_remaining_grace_period(file_id)?;
-        Some(Self { remaining_grace_period, entries: entries.into_iter().collect() })
+        control.read_replica(|replica| {
+            let (mut entries, mut total_bytes) = (replica.list_recovery_entries(file_id)?, 0);
+            entries.sort_by_key(VerifiedEntry::kind);
+            entries.retain(|entry| {
+                total_bytes += entry.as_bytes().len() + ENTRY_PREFIX_BYTES;
+                total_bytes <= MAX_ENTRY_LIST_BYTES
+            });
+            let remaining_grace_period = replica.get_remaining_grace_period(file_id)?;
+            Some(Self { remaining_grace_period, entries: entries.into_iter().collect() })
+        })
     }
 
     /// Sends the grace period and the length of the encoded entries, and then those in chunks.

@@ -41,7 +41,9 @@ impl Survey for ReferenceSurvey<'_> {
         let (control, transport) = (self.control.clone(), self.transport.clone());
         Some(Box::pin(async move {
             if holder == control.device_id() {
-                return control.lock_replica().list_local_copies().into_iter().map(|copy| copy.file_id).collect();
+                return control.read_replica(|replica| {
+                    replica.list_local_copies().into_iter().map(|copy| copy.file_id).collect()
+                });
             }
             list_recoverable_pins(&control, &transport, holder).await.0
         }))
@@ -59,7 +61,7 @@ pub(crate) async fn resolve_references(
     unresolved_refs: &mut BTreeSet<FileRef>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> Vec<FileId> {
-    let mut device_ids = Vec::from_iter(control.lock_replica().log().iter_current_device_ids());
+    let mut device_ids = control.list_current_devices();
     device_ids.retain(|device_id| !excluded_ids.contains(device_id));
     let mut survey = ReferenceSurvey { control, transport, unresolved_refs, file_ids: Vec::new() };
     run_survey(control, &mut survey, device_ids).await;

@@ -22,7 +22,7 @@ const MAX_QUERIED_REFERENCE_COUNT: usize = 20_000;
 pub(crate) async fn list_known_files(control: &Control, file_refs: &BTreeSet<FileRef>) -> Vec<FileId> {
     // If the audit record is unreadable, other devices can still answer.
     let mut file_ids = control.list_recent_retractions().await.unwrap_or_default();
-    let copies = control.lock_replica().list_local_copies();
+    let copies = control.read_replica(|replica| replica.list_local_copies());
     file_ids.extend(copies.into_iter().map(|copy| copy.file_id));
     file_ids.into_iter().filter(|&file_id| file_refs.contains(&FileRef::new(file_id))).collect()
 }
@@ -41,11 +41,10 @@ pub(crate) async fn identify_pins(
         return file_ids;
     }
     let mut device_ids = BTreeSet::from_iter(unknown_refs.iter().flat_map(|file_ref| &pins[file_ref]).copied());
-    {
-        let replica = control.lock_replica();
-        let is_storage = |id: &DeviceId| replica.log().get_device_info(*id).is_some_and(|info| info.is_storage);
-        device_ids.extend(replica.log().iter_current_device_ids().filter(is_storage));
-    }
+    control.read_log(|log| {
+        let is_storage = |id: &DeviceId| log.get_device_info(*id).is_some_and(|info| info.is_storage);
+        device_ids.extend(log.iter_current_device_ids().filter(is_storage));
+    });
     ask_witnesses(control, device_ids, usize::MAX, WitnessQuery::Files(unknown_refs), |_, answer| {
         file_ids.extend(answer.file_ids.into_iter().map(add_reference).filter(|(pin, _)| pins.contains_key(pin)));
         if file_ids.len() == pins.len() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -68,11 +67,10 @@ pub(crate) async fn remove_expired_files(
     if file_refs.is_empty() {
         return Ok(());
     }
-    let (device_ids, own_period, silence, contact_age) = {
-        let replica = control.lock_replica();
+    let (device_ids, own_period, silence, contact_age) = control.read_replica(|replica| {
         let device_ids = &BTreeSet::from_iter(replica.log().iter_current_device_ids()) - excluded_ids;
         (device_ids, replica.grace_period(), replica.get_silence(holder_id), replica.get_contact_age(holder_id))
-    };
+    });
     let mut ages = control.read_retraction_ages(file_refs).await?;
     let mut witness_periods = BTreeSet::<Duration>::new();
     let query = WitnessQuery::RetractionAges(file_refs.iter().copied().take(MAX_QUERIED_REFERENCE_COUNT).collect());

@@ -48,7 +48,7 @@ impl Control {
 
     /// Returns the files whose retractions this device has recorded within its grace period.
     pub(crate) async fn list_recent_retractions(&self) -> Result<BTreeSet<FileId>, NodeError> {
-        let min_time = get_unix_seconds().saturating_sub(self.lock_replica().grace_period().as_secs());
+        let min_time = get_unix_seconds().saturating_sub(self.read_replica(|replica| replica.grace_period().as_secs()));
         let mut cache = self.0.removals.retractions.lock().await;
         loop {
             let (records, next_cursor) = self.read_audit_page(cache.cursor).await?;

@@ -50,8 +50,8 @@ pub(crate) async fn run_retained_pin_replication(control: Control, transport: Tr
         if control.get_state() != NodeState::Ready || control.is_removed() {
             continue;
         }
-        let pin_tasks = control.lock_replica().list_retained_pin_tasks();
-        let forgotten_pins = BTreeMap::from_iter(control.lock_replica().list_forgotten_pins());
+        let pin_tasks = control.read_replica(|replica| replica.list_retained_pin_tasks());
+        let forgotten_pins = BTreeMap::from_iter(control.read_replica(|replica| replica.list_forgotten_pins()));
         let mut tasks = BTreeSet::from_iter(pin_tasks.into_iter().map(|task| Task::Pin(task.action, task.file_id)));
         tasks.extend(forgotten_pins.keys().copied().map(Task::ForgottenPin));
         reported_losses.retain(|task| tasks.contains(task));
@@ -83,7 +83,7 @@ pub(crate) async fn run_retained_pin_replication(control: Control, transport: Tr
                 tracing::debug!(?task, %error, "cannot place a copy of a retracted file");
                 failed_tasks.insert(task);
                 if let Task::Pin(RetainedPinAction::Handover, file_id) = task {
-                    control.lock_replica().record_blocked_handover(file_id);
+                    control.update_replica(|replica, _| replica.record_blocked_handover(file_id));
                 }
             }
         }
@@ -97,10 +97,10 @@ pub(crate) async fn replace_lost_copy(
     file_ref: FileRef,
     lost_holder: DeviceId,
 ) -> Result<(), NodeError> {
-    let file_id = control.lock_replica().find_retained_copy(file_ref);
+    let file_id = control.read_replica(|replica| replica.find_retained_copy(file_ref));
     let file_id =
         file_id.ok_or_else(|| NodeError::other("this device has no copy of that file in its grace period"))?;
-    let copy = control.lock_replica().get_local_copy(file_id);
+    let copy = control.read_replica(|replica| replica.get_local_copy(file_id));
     if !copy.is_some_and(|copy| copy.is_pinned && copy.is_complete) {
         return Err(NodeError::other(format!("this device has no complete pin of {file_id} in its grace period")));
     }
@@ -115,7 +115,7 @@ async fn replicate_pin(
     lost_holder: Option<DeviceId>,
 ) -> Result<(), NodeError> {
     let _guard = REPLICATION_LOCK.lock().await;
-    let task = control.lock_replica().get_retained_pin_task(file_id, lost_holder);
+    let task = control.read_replica(|replica| replica.get_retained_pin_task(file_id, lost_holder));
     let Some(RetainedPinTask { holders: known_holders, action, .. }) = task else { return Ok(()) };
     if action == RetainedPinAction::RecordHolders {
         let command = Command::RecordRetainingHolders { file_id, holders: known_holders, should_release: false };
@@ -125,14 +125,14 @@ async fn replicate_pin(
     let mut holders = Vec::from_iter((!is_handover).then_some(own_id));
     let mut candidates = list_candidates(control, &known_holders).into_iter();
     while holders.len() < usize::from(MIN_COPY_COUNT) {
-        if is_handover && !control.lock_replica().is_releasing_retained_pin(file_id) {
+        if is_handover && !control.read_replica(|replica| replica.is_releasing_retained_pin(file_id)) {
             return Err(NodeError::other("the pin no longer has to end"));
         }
         let candidate = candidates.next().ok_or_else(|| NodeError::other("too few machines accept the copy"))?;
         let next_holders = [&holders[..], &[candidate]].concat();
         // A drained machine may be retired, so a daemon on it is no successor.
         let device_ids = if is_handover { [&next_holders[..], &[own_id]].concat() } else { next_holders.clone() };
-        if control.lock_replica().count_machines(&device_ids) == device_ids.len() {
+        if control.read_replica(|replica| replica.count_machines(&device_ids)) == device_ids.len() {
             // Until a second successor exists, the first one has to repair the file if this device dies.
             let listed_holders = if holders.is_empty() { vec![own_id, candidate] } else { next_holders.clone() };
             match upload_copy(control, transport, candidate, file_id, &listed_holders, true).await {
@@ -154,18 +154,19 @@ async fn replicate_pin(
 
 /// Returns `holders`, then storage devices, then the devices that are most likely to answer.
 fn list_candidates(control: &Control, holders: &[DeviceId]) -> Vec<DeviceId> {
-    let replica = control.lock_replica();
-    let (log, own_id) = (replica.log(), control.device_id());
-    let mut device_ids = Vec::from_iter(log.iter_current_device_ids().filter(|&device_id| device_id != own_id));
-    device_ids.shuffle(&mut rand::rng());
-    device_ids.sort_by_cached_key(|&id| {
-        let is_storage = log.get_device_info(id).is_some_and(|info| info.is_storage);
-        let is_sibling = log.get_member_id(id) == log.get_member_id(own_id);
-        (!holders.contains(&id), !is_storage, replica.synchronizer().get_presence(id), is_sibling)
-    });
-    let is_storage = |id: &&DeviceId| log.get_device_info(**id).is_some_and(|info| info.is_storage);
-    device_ids.truncate(holders.len() + device_ids.iter().filter(is_storage).count() + MAX_CANDIDATE_COUNT);
-    device_ids
+    control.read_replica(|replica| {
+        let (log, own_id) = (replica.log(), control.device_id());
+        let mut device_ids = Vec::from_iter(log.iter_current_device_ids().filter(|&device_id| device_id != own_id));
+        device_ids.shuffle(&mut rand::rng());
+        device_ids.sort_by_cached_key(|&id| {
+            let is_storage = log.get_device_info(id).is_some_and(|info| info.is_storage);
+            let is_sibling = log.get_member_id(id) == log.get_member_id(own_id);
+            (!holders.contains(&id), !is_storage, replica.synchronizer().get_presence(id), is_sibling)
+        });
+        let is_storage = |id: &&DeviceId| log.get_device_info(**id).is_some_and(|info| info.is_storage);
+        device_ids.truncate(holders.len() + device_ids.iter().filter(is_storage).count() + MAX_CANDIDATE_COUNT);
+        device_ids
+    })
 }
 
 /// Returns once `receiver` has a durable pin of `file_id`.
@@ -177,7 +178,7 @@ async fn upload_copy(
     holders: &[DeviceId],
     should_reread: bool,
 ) -> Result<(), NodeError> {
-    let copy = control.lock_replica().get_local_copy(file_id).filter(|copy| copy.is_complete);
+    let copy = control.read_replica(|replica| replica.get_local_copy(file_id).filter(|copy| copy.is_complete));
     let (file, copy) = (HeldFile::load(control, file_id).zip(copy))
         .ok_or_else(|| NodeError::other(format!("this device has no complete copy of {file_id}")))?;
     let request = Request::Pin { holders: holders.to_vec(), should_reread };
@@ -199,19 +200,20 @@ pub(crate) async fn receive_copy(
     let _permit = UPLOAD_PERMITS.try_acquire().map_err(NodeError::other)?;
     let HeldFile { remaining_grace_period, entries } =
         HeldFile::read_from(&mut stream).await?.ok_or_else(refuse_request)?;
-    let (group_id, start_time) = (control.lock_replica().log().group_id(), Instant::now());
+    let (group_id, start_time) = (control.read_log(|log| log.group_id()), Instant::now());
     let entries = run_blocking(move || entries.verify(group_id).map_err(NodeError::other)).await?;
     let RecoverableFile { file_id, size_bytes, manifest_root, .. } =
         RecoverableFile::from_entries(&entries, remaining_grace_period).ok_or_else(refuse_request)?;
     let check_request = || {
-        let replica = control.lock_replica();
-        let is_accepted = replica.accepts_pins()
-            && !replica.is_releasing_retained_pin(file_id)
-            && holders.len() <= MAX_COPY_COUNT.into()
-            && is_retracted_file(replica.log(), file_id, &entries)
-            && replica.log().is_validly_retracted(file_id)
-            && replica.get_local_copy(file_id).is_none_or(|copy| copy.size_bytes == size_bytes);
-        is_accepted.then_some(()).ok_or_else(refuse_request)
+        control.read_replica(|replica| {
+            let is_accepted = replica.accepts_pins()
+                && !replica.is_releasing_retained_pin(file_id)
+                && holders.len() <= MAX_COPY_COUNT.into()
+                && is_retracted_file(replica.log(), file_id, &entries)
+                && replica.log().is_validly_retracted(file_id)
+                && replica.get_local_copy(file_id).is_none_or(|copy| copy.size_bytes == size_bytes);
+            is_accepted.then_some(()).ok_or_else(refuse_request)
+        })
     };
     check_request()?;
 

@@ -46,13 +46,14 @@ impl Finding {
     /// Returns `None` unless the local log agrees that the file is retracted.
     fn new(control: &Control, holder: DeviceId, entries: &[VerifiedEntry], grace_period: Duration) -> Option<Self> {
         let file = replica::RecoverableFile::from_entries(entries, grace_period)?;
-        let replica = control.lock_replica();
-        is_retracted_file(replica.log(), file.file_id, entries).then(|| Self {
-            file_key: replica.recover_file_key(entries),
-            entries: entries.to_vec(),
-            holders: vec![holder],
-            is_unconfirmed: replica.log().is_recovery_unconfirmed(file.file_id),
-            file,
+        control.read_replica(|replica| {
+            is_retracted_file(replica.log(), file.file_id, entries).then(|| Self {
+                file_key: replica.recover_file_key(entries),
+                entries: entries.to_vec(),
+                holders: vec![holder],
+                is_unconfirmed: replica.log().is_recovery_unconfirmed(file.file_id),
+                file,
+            })
         })
     }
 }
@@ -100,11 +101,15 @@ impl RecoverySearch {
     }
 
     fn describe_silence(&self) -> Option<String> {
-        let replica = self.control.lock_replica();
-        let mut devices = Vec::from_iter(self.silent_ids.iter().map(|&id| NamedDevice::new(replica.log(), id)));
-        devices.sort();
-        (!devices.is_empty()).then(|| {
-            format!("devices that did not answer may keep further retracted files: {}", name_devices(devices.iter()))
+        self.control.read_log(|log| {
+            let mut devices = Vec::from_iter(self.silent_ids.iter().map(|&id| NamedDevice::new(log, id)));
+            devices.sort();
+            (!devices.is_empty()).then(|| {
+                format!(
+                    "devices that did not answer may keep further retracted files: {}",
+                    name_devices(devices.iter())
+                )
+            })
         })
     }
 
@@ -163,7 +168,7 @@ impl RecoverySearch {
         self.record_answer((run_blocking(list_local_findings).await.unwrap_or_default(), None));
         if !self.is_local {
             let control = self.control.clone();
-            let mut device_ids = Vec::from_iter(control.lock_replica().log().iter_current_device_ids());
+            let mut device_ids = control.list_current_devices();
             // A device whose daemon has never run has no copy.
             device_ids
                 .retain(|&id| id != control.device_id() && control.get_group_view().get_device_info(id).is_some());
@@ -214,9 +219,9 @@ fn is_selected(file: &replica::RecoverableFile, selector: Option<&str>) -> bool 
 }
 
 fn list_local_findings(control: &Control, selector: Option<&str>) -> Vec<Finding> {
-    let files = control.lock_replica().list_recoverable_files();
+    let files = control.read_replica(|replica| replica.list_recoverable_files());
     let findings = files.into_iter().filter(|file| is_selected(file, selector)).filter_map(|file| {
-        let entries = control.lock_replica().list_recovery_entries(file.file_id)?;
+        let entries = control.read_replica(|replica| replica.list_recovery_entries(file.file_id))?;
         Finding::new(control, control.device_id(), &entries, file.remaining_grace_period)
     });
     findings.collect()
@@ -233,7 +238,7 @@ pub(crate) async fn ask_holder(
     while let Some(HeldFile { remaining_grace_period, entries }) = HeldFile::read_from(&mut stream).await? {
         let control = control.clone();
         let finding = run_blocking(move || {
-            let group_id = control.lock_replica().log().group_id();
+            let group_id = control.read_log(|log| log.group_id());
             let entries = entries.verify(group_id).map_err(NodeError::other)?;
             Ok::<_, NodeError>(Finding::new(&control, holder, &entries, remaining_grace_period))
         });

@@ -53,7 +53,7 @@ async fn answer_request(control: &Control, transport: &Transport, mut stream: Up
             run_step(stream.write_message(None::<()>)).await
         }
         Request::Read { file_id, first_index } => {
-            if control.lock_replica().list_recovery_entries(file_id).is_none() {
+            if control.read_replica(|replica| replica.list_recovery_entries(file_id).is_none()) {
                 return Err(NodeError::other(format!("this device has no copy of {file_id} in its grace period")));
             }
             send_pieces(control, &mut stream, file_id, first_index).await
@@ -70,10 +70,12 @@ async fn answer_request(control: &Control, transport: &Transport, mut stream: Up
 async fn list_held_files(control: &Control, selector: Option<String>) -> Result<Vec<FileId>, NodeError> {
     let control = control.clone();
     run_blocking(move || {
-        let mut files = control.lock_replica().list_recoverable_files();
+        let mut files = control.read_replica(|replica| replica.list_recoverable_files());
         files.retain(|file| match &selector {
             Some(selector) => is_candidate(file.file_id, &file.name, selector),
-            None => control.lock_replica().get_local_copy(file.file_id).is_some_and(|copy| copy.is_pinned),
+            None => {
+                control.read_replica(|replica| replica.get_local_copy(file.file_id).is_some_and(|copy| copy.is_pinned))
+            }
         });
         Ok::<_, NodeError>(files.into_iter().map(|file| file.file_id).collect())
     })

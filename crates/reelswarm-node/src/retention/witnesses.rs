@@ -74,11 +74,11 @@ pub(crate) async fn answer_witness_query(control: &Control, peer: DeviceId, quer
         }
         WitnessQuery::RetractionAges(file_refs) => {
             let ages = control.read_retraction_ages(&file_refs).await?;
-            answer.retraction_ages.0 = Some((control.lock_replica().grace_period(), ages));
+            answer.retraction_ages.0 = Some((control.read_replica(|replica| replica.grace_period()), ages));
         }
         WitnessQuery::ExpiredFiles { file_refs, contact_age } => {
             let mut ages = control.read_retraction_ages(&file_refs).await?;
-            let grace_period = control.lock_replica().grace_period();
+            let grace_period = control.read_replica(|replica| replica.grace_period());
             ages.retain(|_, age| has_expired_since_contact(*age, grace_period, contact_age));
             answer.file_ids.extend(ages.into_keys());
         }

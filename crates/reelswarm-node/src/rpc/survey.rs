@@ -10,8 +10,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::Log;
-use reelswarm_proto::replica::Replica;
+
 use tokio::time::sleep;
 
 use super::messages::GuestMessage;
@@ -21,8 +20,6 @@ use crate::control::Control;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 /// Each request takes a descriptor.
 const MAX_PENDING_REQUEST_COUNT: usize = 512;
-/// About 1 ms of work. Gossip and receipts wait while a query holds the replica's lock.
-const ITEMS_PER_LOCK: usize = 256;
 
 pub(crate) trait Survey {
     type Answer;
@@ -36,13 +33,12 @@ pub(crate) trait Survey {
 /// Asks this device first, then those that are most likely to answer.
 pub(crate) async fn run_survey(control: &Control, survey: &mut impl Survey, mut device_ids: Vec<DeviceId>) {
     device_ids.shuffle(&mut rand::rng());
-    {
-        let replica = control.lock_replica();
+    control.read_replica(|replica| {
         device_ids.sort_by_cached_key(|&device_id| {
             let is_storage = replica.log().get_device_info(device_id).is_some_and(|info| info.is_storage);
             (device_id != control.device_id(), replica.synchronizer().get_presence(device_id), !is_storage)
         });
-    }
+    });
     let (mut device_ids, mut requests) = (device_ids.into_iter(), FuturesUnordered::new());
     while !survey.is_complete() {
         if requests.len() < MAX_PENDING_REQUEST_COUNT {
@@ -101,21 +97,4 @@ pub(crate) async fn ping_devices(
     let mut survey = PingSurvey { control, answering_ids: BTreeSet::new(), is_needed, pending_ids: device_ids.clone() };
     run_survey(control, &mut survey, Vec::from_iter(device_ids)).await;
     survey.answering_ids
-}
-
-/// Calls `visit` for each of `items`, and releases the replica's lock in between.
-pub(crate) async fn visit_with_log<T: Copy>(control: &Control, items: &[T], mut visit: impl FnMut(&Log, T)) {
-    visit_with_replica(control, items, |replica, item| visit(replica.log(), item)).await
-}
-
-/// As [`visit_with_log`], for queries that also need the state of durability.
-pub(crate) async fn visit_with_replica<T: Copy>(control: &Control, items: &[T], mut visit: impl FnMut(&Replica, T)) {
-    for items in items.chunks(ITEMS_PER_LOCK) {
-        {
-            let replica = control.lock_replica();
-            items.iter().for_each(|item| visit(&replica, *item));
-            parking_lot::MutexGuard::unlock_fair(replica);
-        }
-        tokio::task::yield_now().await;
-    }
 }

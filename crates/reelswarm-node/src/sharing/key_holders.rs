@@ -8,13 +8,12 @@ use reelswarm_log::{FileState, Log, MemberId};
 use super::key_survey::KeySurvey;
 use super::views::{AtRiskFile, KeyHolders};
 use crate::control::Control;
-use crate::rpc::visit_with_log;
 use crate::text::abbreviate_id;
 
 impl Control {
     /// Returns `None` unless the file is live.
     pub async fn probe_key_holders(&self, file_id: FileId) -> Option<KeyHolders> {
-        if self.lock_replica().log().get_file_state(file_id) != FileState::Live {
+        if self.read_log(|log| log.get_file_state(file_id)) != FileState::Live {
             return None;
         }
         describe_key_holders(self, KeySurvey::for_files(self, &[file_id]).await).await.remove(&file_id)
@@ -31,7 +30,7 @@ impl Control {
         files.iter_mut().for_each(|file| file.key_holders = holders_by_file.remove(&file.file_id));
         let copy_risk_count = files.len();
         for (file_id, holders) in holders_by_file.into_iter().filter(|(_, holders)| holders.is_at_risk()) {
-            let Some(file) = self.lock_replica().get_file_durability(file_id) else { continue };
+            let Some(file) = self.read_replica(|replica| replica.get_file_durability(file_id)) else { continue };
             files.push(AtRiskFile { key_holders: Some(holders), ..file.into() });
         }
         files[copy_risk_count..].sort_by_cached_key(|file| {
@@ -53,12 +52,13 @@ async fn describe_key_holders(control: &Control, mut survey: KeySurvey) -> HashM
         let member_ids = survey.index.list_members(&group.holders);
         let (member_count, reachable_member_count) = (member_ids.len(), group.reachable_members.len());
         let holders = KeyHolders { member_count, reachable_member_count, required_member_count, advice: None };
-        visit_with_log(control, &group.file_ids, |log, file_id| {
-            let advice =
-                holders.is_at_risk().then(|| compose_advice(log, file_id, &member_ids, &group.reachable_members));
-            holders_by_file.insert(file_id, KeyHolders { advice, ..holders });
-        })
-        .await;
+        control
+            .visit_with_log(&group.file_ids, |log, file_id| {
+                let advice =
+                    holders.is_at_risk().then(|| compose_advice(log, file_id, &member_ids, &group.reachable_members));
+                holders_by_file.insert(file_id, KeyHolders { advice, ..holders });
+            })
+            .await;
     }
     holders_by_file
 }

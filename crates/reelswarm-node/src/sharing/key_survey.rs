@@ -7,7 +7,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, KeyHolderIndex, KeyHolderSet, MemberId, VerifiedEntry};
 
 use crate::control::Control;
-use crate::rpc::{Survey, run_survey, visit_with_log};
+use crate::rpc::{Survey, run_survey};
 
 /// Files whose keys the same devices can derive. There is about one group for each change of membership.
 pub(crate) struct KeyGroup {
@@ -37,36 +37,38 @@ struct RunningSurvey<'a> {
 impl KeySurvey {
     /// Groups the files whose state passes `is_included`.
     pub async fn for_states(control: &Control, is_included: fn(FileState) -> bool) -> Self {
-        let snapshot = control.lock_replica().log().snapshot_files();
+        let snapshot = control.read_log(|log| log.snapshot_files());
         let file_ids: Vec<_> = snapshot.iter_file_views(is_included).map(|file| file.view.file_id).collect();
         Self::for_files(control, &file_ids).await
     }
 
     pub async fn for_files(control: &Control, file_ids: &[FileId]) -> Self {
-        let index = KeyHolderIndex::new(control.lock_replica().log());
+        let index = control.read_log(KeyHolderIndex::new);
         let mut files_by_holders = HashMap::<KeyHolderSet, Vec<FileId>>::new();
-        visit_with_log(control, file_ids, |log, file_id| {
-            files_by_holders.entry(index.get_holders(log, file_id)).or_default().push(file_id);
-        })
-        .await;
+        control
+            .visit_with_log(file_ids, |log, file_id| {
+                files_by_holders.entry(index.get_holders(log, file_id)).or_default().push(file_id);
+            })
+            .await;
         Self::new(index, files_by_holders)
     }
 
     /// Groups retracted `files` by the entries that their holders have kept.
     pub async fn for_entries(control: &Control, files: &[(FileId, Vec<VerifiedEntry>)]) -> Self {
-        let index = KeyHolderIndex::new(control.lock_replica().log());
+        let index = control.read_log(KeyHolderIndex::new);
         let mut files_by_holders = HashMap::<KeyHolderSet, Vec<FileId>>::new();
-        visit_with_log(control, &Vec::from_iter(0..files.len()), |log, file_index| {
-            let (file_id, entries) = &files[file_index];
-            files_by_holders.entry(index.get_entry_holders(log, *file_id, entries)).or_default().push(*file_id);
-        })
-        .await;
+        control
+            .visit_with_log(&Vec::from_iter(0..files.len()), |log, file_index| {
+                let (file_id, entries) = &files[file_index];
+                files_by_holders.entry(index.get_entry_holders(log, *file_id, entries)).or_default().push(*file_id);
+            })
+            .await;
         Self::new(index, files_by_holders)
     }
 
     /// Has a group without files for the holders of each epoch key.
     pub fn for_epochs(control: &Control) -> Self {
-        let index = KeyHolderIndex::new(control.lock_replica().log());
+        let index = control.read_log(KeyHolderIndex::new);
         let files_by_holders = index.iter_epoch_holders().map(|holders| (holders.clone(), Vec::new())).collect();
         Self::new(index, files_by_holders)
     }
@@ -85,7 +87,7 @@ impl KeySurvey {
         probe_device: DeviceProbe,
     ) {
         let device_ids =
-            control.lock_replica().log().iter_current_device_ids().filter(|id| !excluded_ids.contains(id)).collect();
+            control.read_log(|log| log.iter_current_device_ids().filter(|id| !excluded_ids.contains(id)).collect());
         run_survey(control, &mut RunningSurvey { control, survey: self, required_count, probe_device }, device_ids)
             .await;
     }

@@ -104,26 +104,37 @@ impl FailedShareTable {
 impl Control {
     /// Newest first.
     pub fn list_unsaved_shares(&self) -> Vec<UnsavedShare> {
-        let (replica, failed_shares) = (self.lock_replica(), self.0.failed_shares.lock());
-        let log = replica.log();
-        let describe_share = |file_id| {
-            let status = replica.get_share_status(file_id)?;
-            let (state, file_state) = match status.state {
-                replica::ShareState::Saved => return None,
-                replica::ShareState::Pending => (ShareState::Pending, log.get_file_state(file_id)),
-                replica::ShareState::Failed => (ShareState::Failed, log.get_file_state(file_id)),
+        self.read_replica(|replica| {
+            let failed_shares = self.0.failed_shares.lock();
+            let log = replica.log();
+            let describe_share = |file_id| {
+                let status = replica.get_share_status(file_id)?;
+                let (state, file_state) = match status.state {
+                    replica::ShareState::Saved => return None,
+                    replica::ShareState::Pending => (ShareState::Pending, log.get_file_state(file_id)),
+                    replica::ShareState::Failed => (ShareState::Failed, log.get_file_state(file_id)),
+                };
+                let is_dismissible =
+                    state == ShareState::Failed && matches!(file_state, FileState::Offered | FileState::Abandoned);
+                let summary =
+                    if is_dismissible { failed_shares.0.get(&file_id).cloned() } else { summarize_share(log, file_id) };
+                let ShareSummary { name, size_bytes, shared_at, .. } =
+                    summary.filter(|_| !file_state.is_retracted())?;
+                Some(UnsavedShare {
+                    file_id,
+                    name,
+                    size_bytes,
+                    shared_at,
+                    state,
+                    reason: status.reason,
+                    is_dismissible,
+                })
             };
-            let is_dismissible =
-                state == ShareState::Failed && matches!(file_state, FileState::Offered | FileState::Abandoned);
-            let summary =
-                if is_dismissible { failed_shares.0.get(&file_id).cloned() } else { summarize_share(log, file_id) };
-            let ShareSummary { name, size_bytes, shared_at, .. } = summary.filter(|_| !file_state.is_retracted())?;
-            Some(UnsavedShare { file_id, name, size_bytes, shared_at, state, reason: status.reason, is_dismissible })
-        };
-        let mut shares: Vec<_> =
-            log.list_device_files(self.device_id()).into_iter().filter_map(describe_share).collect();
-        shares.sort_by_key(|share| Reverse((share.shared_at, share.file_id.share_number().counter)));
-        shares
+            let mut shares: Vec<_> =
+                log.list_device_files(self.device_id()).into_iter().filter_map(describe_share).collect();
+            shares.sort_by_key(|share| Reverse((share.shared_at, share.file_id.share_number().counter)));
+            shares
+        })
     }
 
     /// Removes the failed share with the name or ID prefix `selector` from [`Self::list_unsaved_shares`].
@@ -148,10 +159,9 @@ impl Control {
     /// Must precede the `Abandon` entry of `file_id`.
     pub(crate) async fn record_failed_share(&self, file_id: FileId) -> Result<(), NodeError> {
         let mut batch = DatabaseBatch::default();
-        {
-            let replica = self.lock_replica();
-            self.0.failed_shares.lock().insert_offer(replica.log(), file_id, &mut batch);
-        }
+        self.read_log(|log| {
+            self.0.failed_shares.lock().insert_offer(log, file_id, &mut batch);
+        });
         self.commit_batch(batch).await
     }
 }

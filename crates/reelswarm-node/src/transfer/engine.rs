@@ -549,7 +549,7 @@ impl Engine {
             self.loading_ids.insert(file_id);
             let Transfers { context, engine, .. } = self.transfers.clone();
             spawn_blocking(move || {
-                let availability = FileAvailability::new(&context.control.lock_replica(), file_id);
+                let availability = context.control.read_replica(|replica| FileAvailability::new(replica, file_id));
                 let copies = if availability.may_serve { context.control.open_copies(file_id) } else { Vec::new() };
                 let _ = engine.send(EngineEvent::Loaded(availability, copies));
             });
@@ -594,7 +594,9 @@ impl Engine {
         let files = Vec::from_iter(self.files.values().map(|file| (file.session.file_id, file.get_phase())));
         let Transfers { context, engine, .. } = self.transfers.clone();
         spawn_blocking(move || {
-            let query = |(file_id, phase)| (FileAvailability::new(&context.control.lock_replica(), file_id), phase);
+            let query = |(file_id, phase)| {
+                (context.control.read_replica(|replica| FileAvailability::new(replica, file_id)), phase)
+            };
             let _ = engine.send(EngineEvent::Availability(files.into_iter().map(query).collect()));
         });
     }

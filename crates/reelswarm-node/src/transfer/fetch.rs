@@ -106,7 +106,7 @@ impl<'a> Fetch<'a> {
             let (mut transfer, mut initial_info) = (Transfer::new(file_id, kind), None);
             loop {
                 let poll_step = || {
-                    let step = transfer.poll_step(&control.lock_replica()).ok()??;
+                    let step = control.read_replica(|replica| transfer.poll_step(replica)).ok()??;
                     let (FileLookup::Offered(info) | FileLookup::Shared(info)) = control.get_replicated_file(file_id)
                     else {
                         return None;

@@ -33,8 +33,9 @@ impl Transfers {
         for reply in replies {
             sites.entry(group.get_site(reply.0).unwrap_or_default().to_owned()).or_default().extend([reply]);
         }
-        let is_unreachable =
-            |device_id| control.lock_replica().synchronizer().get_presence(device_id) == Presence::Unreachable;
+        let is_unreachable = |device_id| {
+            control.read_replica(|replica| replica.synchronizer().get_presence(device_id)) == Presence::Unreachable
+        };
         let counts = sites.into_iter().map(|(site, (device_ids, replies))| {
             let is_delay_unknown = site != own_site && !device_ids.into_iter().all(is_unreachable);
             let timeout = if is_delay_unknown { MAX_REPLY_DELAY } else { MIN_REPLY_DELAY };

@@ -81,7 +81,7 @@ impl Transfers {
     ) -> Result<ReaderGuard, NodeError> {
         let control = self.context.control.clone();
         let sources = run_blocking(move || Ok::<_, NodeError>(control.open_copies(file_id))).await?;
-        let availability = FileAvailability::new(&self.context.control.lock_replica(), file_id);
+        let availability = self.context.control.read_replica(|replica| FileAvailability::new(replica, file_id));
         let (reply, guard) = oneshot::channel();
         let _ = self.engine.send(EngineEvent::OpenReader { availability, sources, layout, file_use, reply });
         guard.await.map_err(NodeError::other)

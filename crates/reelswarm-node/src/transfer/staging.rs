@@ -276,7 +276,7 @@ impl StagingTable {
             }
             let has_other_fetch =
                 self.table.borrow().iter_siblings(key).any(|(_, entry)| *entry.claim_count.borrow() > 0);
-            let local_copy = control.lock_replica().get_local_copy(file_id);
+            let local_copy = control.read_replica(|replica| replica.get_local_copy(file_id));
             let is_needed = !has_other_fetch && !local_copy.is_some_and(|copy| copy.is_complete || copy.has_output);
             let Some(file_key) = control.unwrap_file_key(file_id)?.filter(|_| is_needed) else { return Ok(()) };
             let outputs = control.outputs().clone();

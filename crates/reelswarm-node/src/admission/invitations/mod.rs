@@ -89,23 +89,24 @@ impl Control {
             Invitee::Member { name } => (invite_member(&name, Role::Regular), format!("member {name}")),
             Invitee::Admin { name } => (invite_member(&name, Role::Admin), format!("admin {name}")),
             Invitee::Device => {
-                let member_id = self.lock_replica().log().get_member_id(self.device_id());
+                let member_id = self.read_log(|log| log.get_member_id(self.device_id()));
                 let member_id = member_id.expect("the log admits this device");
                 (Invitation::Device { member_id }, "another device of this member".to_owned())
             }
         };
         match &root_key {
-            Some(root_key) => self.lock_replica().get_author().with_root_key(root_key).check_invitation(&invitation)?,
-            None => self.lock_replica().get_author().check_invitation(&invitation)?,
+            Some(root_key) => {
+                self.read_replica(|replica| replica.get_author().with_root_key(root_key).check_invitation(&invitation))?
+            }
+            None => self.read_replica(|replica| replica.get_author().check_invitation(&invitation))?,
         }
 
         let (secret, now) = (rand::random(), get_unix_seconds());
         let (token_id, expires_at) = (compute_token_id(&secret, &invitation), now + lifetime.as_secs());
         let mut announcement = None;
         if let Invitation::Member { name, role } = &invitation {
-            let replica = self.lock_replica();
-            check_new_name(replica.log(), name)?;
-            let former_member_count = count_named_members(replica.log(), name);
+            let former_member_count =
+                self.read_log(|log| check_new_name(log, name).map(|()| count_named_members(log, name)))?;
             // The clock orders the invitations of two admins that have not seen each other's.
             let invite = Invite { name_digest: compute_name_digest(name), version: now, token_id, former_member_count };
             announcement = Some(Command::Invite { invite, role: *role, root_key });
@@ -131,7 +132,7 @@ impl Control {
     ) -> Result<(), NodeError> {
         let marker_time =
             self.access_marker(token_id, move |marker| marker.create_file(root_key_path.as_deref())).await?;
-        let is_reconciled = self.lock_replica().has_reconciled_since_resume();
+        let is_reconciled = self.read_replica(|replica| replica.has_reconciled_since_resume());
         let unreconciled_expires_at = if is_reconciled { 0 } else { now + UNRECONCILED_LIFETIME_SECONDS };
         let record = InvitationRecord {
             expires_at,
@@ -161,7 +162,7 @@ impl Control {
     /// A device that is already admitted needs no token, so it can repeat its join after the token has expired.
     pub(crate) async fn admit_joiner(&self, secret: &TokenSecret, request: JoinRequest) -> Result<(), NodeError> {
         let (joiner, now) = (request.device_id, get_unix_seconds());
-        if self.lock_replica().log().is_current(joiner) {
+        if self.read_log(|log| log.is_current(joiner)) {
             return Ok(());
         }
         let token_id = compute_token_id(secret, &request.invitation);
@@ -170,7 +171,7 @@ impl Control {
         let record = self.0.invitations.lock().check_token(token_id, joiner, marker_time, now)?.clone();
         self.wait_until_synced().await;
         self.check_logged_state(token_id, &request, &record)?;
-        if !self.lock_replica().has_reconciled_since_resume() && now > record.unreconciled_expires_at {
+        if !self.read_replica(|replica| replica.has_reconciled_since_resume()) && now > record.unreconciled_expires_at {
             return Err(postpone_join("has reached no other device since it started or woke"));
         }
         if !record.is_from_this_run {
@@ -205,27 +206,28 @@ impl Control {
         request: &JoinRequest,
         record: &InvitationRecord,
     ) -> Result<(), NodeError> {
-        let replica = self.lock_replica();
-        let log = replica.log();
-        if replica.is_removed() {
-            return Err(refuse_token("comes from a device that was removed from the group"));
-        }
-        if !record.is_from_this_run {
-            check_redeemer(log, token_id, request.device_id)?;
-        }
-        match &request.invitation {
-            Invitation::Member { name, .. } if !log.is_current(request.device_id) => {
-                check_member_token(log, token_id, name)
+        self.read_replica(|replica| {
+            let log = replica.log();
+            if replica.is_removed() {
+                return Err(refuse_token("comes from a device that was removed from the group"));
             }
-            _ => Ok(()),
-        }
+            if !record.is_from_this_run {
+                check_redeemer(log, token_id, request.device_id)?;
+            }
+            match &request.invitation {
+                Invitation::Member { name, .. } if !log.is_current(request.device_id) => {
+                    check_member_token(log, token_id, name)
+                }
+                _ => Ok(()),
+            }
+        })
     }
 
     /// The rollback of a whole volume restores a token's record and its marker's ctime, and the peer with which this
     /// device has reconciled may be as stale. So a storage device or a majority of the others has to answer too.
     async fn query_redeemer(&self, token_id: TokenId, joiner: DeviceId) -> Result<(), NodeError> {
-        let is_storage = |peer| self.lock_replica().log().get_device_info(peer).is_some_and(|info| info.is_storage);
-        let mut peers: Vec<_> = self.lock_replica().log().iter_current_device_ids().collect();
+        let is_storage = |peer| self.read_log(|log| log.get_device_info(peer).is_some_and(|info| info.is_storage));
+        let mut peers: Vec<_> = self.list_current_devices();
         peers.retain(|&peer| peer != self.device_id());
         let required_count = (peers.len() / 2 + 1).min(peers.len()).min(MAX_REQUIRED_ANSWER_COUNT);
         peers.shuffle(&mut rand::rng());
@@ -256,13 +258,13 @@ impl Control {
 
     /// Answers [`GuestMessage::FindRedeemer`].
     pub(crate) fn find_redeemer_chain(&self, peer: DeviceId, token_id: TokenId) -> GuestReply {
-        let replica = self.lock_replica();
-        let log = replica.log();
-        if !log.is_current(peer) {
-            return Err(AuthorError::NotCurrent.into());
-        }
-        let chain = log.find_token_redeemer(token_id).map(|device_id| log.list_admission_chain(device_id));
-        Ok(EntryList::from_iter(chain.unwrap_or_default()))
+        self.read_log(|log| {
+            if !log.is_current(peer) {
+                return Err(AuthorError::NotCurrent.into());
+            }
+            let chain = log.find_token_redeemer(token_id).map(|device_id| log.list_admission_chain(device_id));
+            Ok(EntryList::from_iter(chain.unwrap_or_default()))
+        })
     }
 }
 

@@ -76,21 +76,22 @@ fn describe_token(control: &Control, token_id: TokenId) -> Result<Option<(TokenI
         .check_token(token_id, control.device_id(), marker_time, get_unix_seconds())
         .cloned();
     let Ok(record) = result else { return Ok(None) };
-    let replica = control.lock_replica();
-    let description = match &record.invitation {
-        _ if replica.is_removed() => return Ok(None),
-        Some(Invitation::Member { name, .. }) if check_member_token(replica.log(), token_id, name).is_err() => {
-            return Ok(None);
-        }
-        Some(Invitation::Member { name, role }) => {
-            Some((name.as_str(), if *role == Role::Admin { "admin" } else { "member" }))
-        }
-        Some(Invitation::Device { member_id }) => replica.log().get_member_name(*member_id).zip(Some("device")),
-        None => None,
-    };
-    let (invitee, kind) = description.map(|(name, kind)| (name.to_owned(), kind.to_owned())).unzip();
-    Ok(Some((
-        token_id,
-        UnusedInvitation { invitation_id: token_id.to_string(), invitee, kind, expires_at: record.expires_at },
-    )))
+    control.read_replica(|replica| {
+        let description = match &record.invitation {
+            _ if replica.is_removed() => return Ok(None),
+            Some(Invitation::Member { name, .. }) if check_member_token(replica.log(), token_id, name).is_err() => {
+                return Ok(None);
+            }
+            Some(Invitation::Member { name, role }) => {
+                Some((name.as_str(), if *role == Role::Admin { "admin" } else { "member" }))
+            }
+            Some(Invitation::Device { member_id }) => replica.log().get_member_name(*member_id).zip(Some("device")),
+            None => None,
+        };
+        let (invitee, kind) = description.map(|(name, kind)| (name.to_owned(), kind.to_owned())).unzip();
+        Ok(Some((
+            token_id,
+            UnusedInvitation { invitation_id: token_id.to_string(), invitee, kind, expires_at: record.expires_at },
+        )))
+    })
 }

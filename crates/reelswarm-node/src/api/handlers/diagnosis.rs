@@ -164,7 +164,7 @@ async fn probe_site(control: &Control, site: String, mut devices: Vec<DeviceId>)
         _ => Check::new("reachability", Severity::Ok, summary),
     };
     let device_checks = devices.into_iter().zip(results).filter_map(|(device_id, result)| {
-        let (fault, device) = (result.err()?, NamedDevice::new(control.lock_replica().log(), device_id));
+        let (fault, device) = (result.err()?, control.read_log(|log| NamedDevice::new(log, device_id)));
         let (severity, role) = match fault {
             _ if is_storage(device_id) => (Severity::Warning, "storage device"),
             PathFault::LargePacketsDropped => (Severity::Warning, "device"),

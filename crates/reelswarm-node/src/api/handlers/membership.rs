@@ -112,7 +112,7 @@ pub async fn reject_entries(services: &Services, request: RejectEntries) -> Resu
 /// Names the devices whose release ignores a `Revoke` or `RevokeRetractions`, and so keeps the undone changes.
 async fn report_decision<T>(services: &Services, result: T, has_revocation: bool) -> Change<T> {
     let mut devices = if has_revocation { services.fleet.list_outdated_devices() } else { Vec::new() };
-    let has_range_revocations = services.control.lock_replica().log().has_range_revocations();
+    let has_range_revocations = services.control.read_log(|log| log.has_range_revocations());
     devices.retain(|outdated| has_range_revocations || outdated.wire_version <= STABLE_WIRE_VERSION);
     let unreached_devices = devices.into_iter().map(|outdated| outdated.device).collect();
     Change { unreached_devices, ..services.report_change(result).await }

@@ -55,9 +55,9 @@ async fn select_files(
     let (mut selection, mut distinct_ids) = (SelectedFiles { file_id, ..SelectedFiles::default() }, HashSet::new());
     file_ids.retain(|&file_id| distinct_ids.insert(file_id));
     for file_id in file_ids {
-        let mut result = check_file(&control.lock_replica(), file_id);
+        let mut result = control.read_replica(|replica| check_file(replica, file_id));
         // A stolen device chooses the tags and the time of its shares (I13).
-        if has_filter && control.lock_replica().log().is_file_unconfirmed(file_id) {
+        if has_filter && control.read_log(|log| log.is_file_unconfirmed(file_id)) {
             result = Err(AuthorError::UnconfirmedFile(file_id).into());
         }
         match result {

@@ -77,7 +77,7 @@ pub async fn get_drain_status(services: &Services, request: GetDrainStatus) -> R
 
 /// Earlier releases can neither take nor confirm the pin of a retracted file.
 fn describe_missing_upgrades(services: &Services) -> Option<String> {
-    let tasks = services.control.lock_replica().list_retained_pin_tasks();
+    let tasks = services.control.read_replica(|replica| replica.list_retained_pin_tasks());
     let file_count = tasks.iter().filter(|task| task.action == RetainedPinAction::Handover).count();
     let mut devices = services.fleet.list_outdated_devices();
     devices.retain(|outdated| outdated.wire_version < WIRE_VERSION);

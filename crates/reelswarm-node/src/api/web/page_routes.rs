@@ -48,18 +48,19 @@ async fn get_file_access(
 ) -> Reply<FileAccess> {
     let file_id = query.map_err(refuse_request)?.file_id;
     let is_key_missing = control.unwrap_file_key(file_id).is_err_and(|error| error.kind == ErrorKind::NotPermitted);
-    let replica = control.lock_replica();
-    let log = replica.log();
-    let is_sharer = |device_id| log.get_member_id(device_id) == log.get_member_id(file_id.device());
-    let is_sharer_removed = !log.iter_current_device_ids().any(is_sharer);
-    Ok(Json(FileAccess {
-        is_own: is_sharer(control.device_id()),
-        is_key_missing,
-        is_unconfirmed: replica.is_delivery_unconfirmed(file_id),
-        is_sharer_removed,
-        is_retracted: log.get_file_state(file_id).is_retracted(),
-        has_output: replica.get_local_copy(file_id).is_some_and(|copy| copy.has_output),
-    }))
+    control.read_replica(|replica| {
+        let log = replica.log();
+        let is_sharer = |device_id| log.get_member_id(device_id) == log.get_member_id(file_id.device());
+        let is_sharer_removed = !log.iter_current_device_ids().any(is_sharer);
+        Ok(Json(FileAccess {
+            is_own: is_sharer(control.device_id()),
+            is_key_missing,
+            is_unconfirmed: replica.is_delivery_unconfirmed(file_id),
+            is_sharer_removed,
+            is_retracted: log.get_file_state(file_id).is_retracted(),
+            has_output: replica.get_local_copy(file_id).is_some_and(|copy| copy.has_output),
+        }))
+    })
 }
 
 /// Creates no parents, which could recreate the directories of an unmounted volume on the enclosing one.

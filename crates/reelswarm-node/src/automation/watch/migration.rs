@@ -111,7 +111,7 @@ async fn migrate_state(
 
 /// The last share of an item can have an earlier state of it, if a later one was retracted or a rollback was ignored.
 fn match_share(control: &Control, file_id: FileId, fingerprint: &Fingerprint) -> Option<ItemShare> {
-    let description = control.lock_replica().log().get_file(file_id)?.description;
+    let description = control.read_log(|log| log.get_file(file_id))?.description;
     let precedes_share = |time: SystemTime| {
         time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() < description.shared_at_unix_seconds
     };

@@ -284,7 +284,7 @@ impl Watcher<'_> {
             let share = self.get_record(path).and_then(ItemRecord::get_share);
             let Some(file_id) = share.filter(|share| share.is_pending).map(|share| share.file_id) else { continue };
             let share_state = control.get_share_status(file_id).map(|status| status.state);
-            let file_state = control.lock_replica().log().get_file_state(file_id);
+            let file_state = control.read_log(|log| log.get_file_state(file_id));
             if share_state == Ok(ShareState::Pending) && file_state != FileState::Unknown {
                 continue;
             }
@@ -450,7 +450,7 @@ impl Watcher<'_> {
         if !stacks.contains_item(path) {
             stacks.start_stack(path, shares.get_last_share(path.file_name()?.to_str()?)?);
         }
-        stacks.select_replaced(self.context.environment.control.lock_replica().log(), path)
+        self.context.environment.control.read_log(|log| stacks.select_replaced(log, path))
     }
 
     /// Waits until the share of `state.intent` is sealed or has failed, and returns the cause of a failure.
@@ -505,7 +505,7 @@ fn describe_defect(path: &Path, defect: &str) -> NodeError {
 /// Returns `None` during sealing. A retraction counts as success, so that the watch does not undo it.
 fn poll_sealing(control: &Control, file_id: FileId) -> Option<Result<(), NodeError>> {
     let failure = control.get_share_status(file_id).ok().filter(|status| status.state == ShareState::Failed);
-    match control.lock_replica().log().get_file_state(file_id) {
+    match control.read_log(|log| log.get_file_state(file_id)) {
         FileState::Offered if failure.is_none() => None,
         FileState::Offered | FileState::Abandoned | FileState::Unknown => {
             let reason = failure.and_then(|status| status.reason);

@@ -64,7 +64,7 @@ impl Watcher<'_> {
             let has_origin = self.context.environment.transfers.has_origin(file_id, &self.rule.build_origin(&name));
             let control = &self.context.environment.control;
             let has_live_stack =
-                self.state.stacks.select_replaced(control.lock_replica().log(), name.as_ref()).is_some();
+                control.read_log(|log| self.state.stacks.select_replaced(log, name.as_ref())).is_some();
             if has_origin == Some(true) && !has_live_stack {
                 self.state.stacks.start_stack(name.as_ref(), self.find_first_version(file_id));
             }
@@ -76,7 +76,7 @@ impl Watcher<'_> {
 
     /// Returns `file_id` if the first version of its stack is not listed.
     fn find_first_version(&self, file_id: FileId) -> FileId {
-        let stack = self.context.environment.control.lock_replica().log().get_version_stack(file_id).ok();
+        let stack = self.context.environment.control.read_log(|log| log.get_version_stack(file_id).ok());
         let mut versions = stack.iter().flat_map(|stack| stack.iter_versions());
         versions.find(|version| version.number() == 1).map_or(file_id, |version| version.file_id)
     }
@@ -150,7 +150,7 @@ impl Watcher<'_> {
             if earlier.layout != fingerprint.layout
                 || earlier
                     .file_id
-                    .is_some_and(|file_id| !control.lock_replica().log().get_file_state(file_id).is_retracted())
+                    .is_some_and(|file_id| !control.read_log(|log| log.get_file_state(file_id).is_retracted()))
             {
                 continue;
             }

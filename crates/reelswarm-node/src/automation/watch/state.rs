@@ -174,18 +174,19 @@ impl HoldReason {
 }
 
 pub(super) fn list_own_share_numbers(control: &Control) -> ShareRanges {
-    control.lock_replica().log().list_share_numbers(control.device_id(), &ShareRanges::default())
+    control.read_log(|log| log.list_share_numbers(control.device_id(), &ShareRanges::default()))
 }
 
 /// Whether a share of this device other than `file_ids` is retracted.
 fn has_other_retraction(control: &Control, file_ids: impl IntoIterator<Item = FileId>) -> bool {
-    let (replica, device_id) = (control.lock_replica(), control.device_id());
-    let log = replica.log();
-    let mut known_ids = log.list_device_files(device_id);
-    known_ids.retain(|file_id| !log.get_file_state(*file_id).is_retracted());
-    known_ids.extend(file_ids.into_iter().filter(|file_id| file_id.device() == device_id));
-    let known_numbers = known_ids.into_iter().map(|file_id| file_id.share_number().into()).collect();
-    !log.list_share_numbers(device_id, &known_numbers).as_slice().is_empty()
+    let device_id = control.device_id();
+    control.read_log(|log| {
+        let mut known_ids = log.list_device_files(device_id);
+        known_ids.retain(|file_id| !log.get_file_state(*file_id).is_retracted());
+        known_ids.extend(file_ids.into_iter().filter(|file_id| file_id.device() == device_id));
+        let known_numbers = known_ids.into_iter().map(|file_id| file_id.share_number().into()).collect();
+        !log.list_share_numbers(device_id, &known_numbers).as_slice().is_empty()
+    })
 }
 
 impl WatchState {
@@ -317,46 +318,48 @@ impl WatchState {
     /// Accounts for this device's share numbers that are not in `known_numbers`. One of them may be that of an `intent`
     /// whose file ID was not stored. Returns whether `self` has changed.
     pub(super) fn reconcile_with_log(&mut self, control: &Control) -> bool {
-        let (replica, device_id) = (control.lock_replica(), control.device_id());
-        let (log, run_id) = (replica.log(), replica.get_run_id());
-        let numbers = log.list_share_numbers(device_id, &self.known_numbers);
-        let mut intent = self.intent.take_if(|intent| intent.file_id.is_none());
-        if numbers.as_slice().is_empty() {
-            return intent.is_some();
-        }
-        let (mut files, mut explained_numbers) = (Vec::new(), Vec::new());
-        for file_id in log.list_device_files(device_id) {
-            let range = file_id.share_number().into();
-            if !numbers.contains_range(range) {
-                continue;
+        let device_id = control.device_id();
+        control.read_replica(|replica| {
+            let (log, run_id) = (replica.log(), replica.get_run_id());
+            let numbers = log.list_share_numbers(device_id, &self.known_numbers);
+            let mut intent = self.intent.take_if(|intent| intent.file_id.is_none());
+            if numbers.as_slice().is_empty() {
+                return intent.is_some();
             }
-            match (log.get_file_state(file_id), log.get_file(file_id)) {
-                (FileState::Abandoned, _) => {}
-                (_, Some(file)) => files.push(file),
-                (_, None) => continue,
+            let (mut files, mut explained_numbers) = (Vec::new(), Vec::new());
+            for file_id in log.list_device_files(device_id) {
+                let range = file_id.share_number().into();
+                if !numbers.contains_range(range) {
+                    continue;
+                }
+                match (log.get_file_state(file_id), log.get_file(file_id)) {
+                    (FileState::Abandoned, _) => {}
+                    (_, Some(file)) => files.push(file),
+                    (_, None) => continue,
+                }
+                explained_numbers.push(range);
             }
-            explained_numbers.push(range);
-        }
-        files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
-        for file in files {
-            let name = file.description.name;
-            let is_source =
-                |intent: &mut ShareIntent| intent.path.file_name().unwrap_or_default().to_string_lossy() == name;
-            if let Some(intent) = intent.take_if(is_source) {
-                self.intent = Some(ShareIntent { file_id: Some(file.file_id), ..intent });
-            } else if file.file_id.share_number().run_id != run_id
-                && let Some(earlier_id) = self.unknown_shares.file_ids.insert(name.clone(), file.file_id)
-            {
-                self.unknown_shares.earlier_shares.push((name, earlier_id));
+            files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
+            for file in files {
+                let name = file.description.name;
+                let is_source =
+                    |intent: &mut ShareIntent| intent.path.file_name().unwrap_or_default().to_string_lossy() == name;
+                if let Some(intent) = intent.take_if(is_source) {
+                    self.intent = Some(ShareIntent { file_id: Some(file.file_id), ..intent });
+                } else if file.file_id.share_number().run_id != run_id
+                    && let Some(earlier_id) = self.unknown_shares.file_ids.insert(name.clone(), file.file_id)
+                {
+                    self.unknown_shares.earlier_shares.push((name, earlier_id));
+                }
             }
-        }
-        // In this run of the daemon, only `intent` can be a share of this watch that it has not recorded.
-        let unnamed_numbers = numbers.subtract(&ShareRanges::from_iter(explained_numbers));
-        self.unknown_shares.has_unnamed_share |= unnamed_numbers
-            .as_slice()
-            .iter()
-            .any(|range| intent.is_some() || ![run_id, !run_id].contains(&range.run_id));
-        self.known_numbers = self.known_numbers.union(&numbers);
-        true
+            // In this run of the daemon, only `intent` can be a share of this watch that it has not recorded.
+            let unnamed_numbers = numbers.subtract(&ShareRanges::from_iter(explained_numbers));
+            self.unknown_shares.has_unnamed_share |= unnamed_numbers
+                .as_slice()
+                .iter()
+                .any(|range| intent.is_some() || ![run_id, !run_id].contains(&range.run_id));
+            self.known_numbers = self.known_numbers.union(&numbers);
+            true
+        })
     }
 }

@@ -95,7 +95,7 @@ async fn run_presence_checks(control: Control, interval: Duration, max_outage_du
 /// Reports the copies that were withdrawn in an outage and are committed again. No fetch completes those of retracted
 /// or unseeded files. A copy must be among `previous_ids`, the last result, so that a transfer or deletion can end first.
 async fn report_returned_copies(control: &Control, previous_ids: &HashSet<FileId>) -> HashSet<FileId> {
-    let (copies, store) = (control.lock_replica().list_local_copies(), control.store().clone());
+    let (copies, store) = (control.read_replica(|replica| replica.list_local_copies()), control.store().clone());
     let inspect_copy = move |file_id| {
         Some((file_id, store.get_copy_summary(file_id).ok()?.is_some_and(|summary| summary.is_committed)))
     };
@@ -134,7 +134,7 @@ async fn list_absent_copies(control: &Control) -> Vec<(FileId, bool)> {
 
 /// Sorted by file ID.
 fn list_complete_copies(control: &Control) -> Vec<FileId> {
-    let copies = control.lock_replica().list_local_copies();
+    let copies = control.read_replica(|replica| replica.list_local_copies());
     copies.into_iter().filter(|copy| copy.is_complete).map(|copy| copy.file_id).collect()
 }
 
@@ -145,7 +145,8 @@ fn report_outage(control: &Control, file_id: FileId) {
 
 /// Returns false, and reports nothing, if the replica deleted the copy or learned of its damage during the check.
 fn report_unexpected_damage(control: &Control, file_id: FileId) -> bool {
-    let is_unexpected = control.lock_replica().get_local_copy(file_id).is_some_and(|copy| copy.is_complete);
+    let is_unexpected =
+        control.read_replica(|replica| replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete));
     if is_unexpected {
         control.report_copy_damaged(file_id);
     }
@@ -156,7 +157,7 @@ async fn run_contact_updates(control: Control, directory: DataDirectory) {
     let mut changes = control.subscribe_changes();
     while changes.changed().await.is_ok() {
         update_contacts(&control, &directory).await;
-        let device_count = control.lock_replica().log().current_device_count();
+        let device_count = control.read_log(|log| log.current_device_count());
         sleep(CONTACT_UPDATE_INTERVAL_PER_DEVICE.mul_f64(device_count as f64)).await;
     }
 }
@@ -171,9 +172,11 @@ pub(crate) async fn update_contacts(control: &Control, directory: &DataDirectory
 
 fn select_contacts(control: &Control) -> EntryList {
     let group = control.get_group_view();
-    ContactSelector::new(control.lock_replica().log(), control.device_id())
-        .select_nearest(STORED_CONTACT_COUNT, |_, info| info.site == group.own_site())
-        .select_nearest(STORED_CONTACT_COUNT, |_, info| info.is_storage)
-        .select_nearest(STORED_CONTACT_COUNT, |_, _| true)
-        .collect_entries()
+    control.read_log(|log| {
+        ContactSelector::new(log, control.device_id())
+            .select_nearest(STORED_CONTACT_COUNT, |_, info| info.site == group.own_site())
+            .select_nearest(STORED_CONTACT_COUNT, |_, info| info.is_storage)
+            .select_nearest(STORED_CONTACT_COUNT, |_, _| true)
+            .collect_entries()
+    })
 }

@@ -30,8 +30,9 @@ pub(crate) async fn finish_restoration(control: Control) {
     let Some(Restoration { change_time, .. }) = control.0.restoration else { return };
     control
         .wait_until(|| {
-            let replica = control.lock_replica();
-            (replica.has_reconciled() && replica.log().current_device_count() > 1).then_some(())
+            control.read_replica(|replica| {
+                (replica.has_reconciled() && replica.log().current_device_count() > 1).then_some(())
+            })
         })
         .await;
     let local_records = vec![(RECORD_KEY.to_vec(), Some(change_time.encode()))];

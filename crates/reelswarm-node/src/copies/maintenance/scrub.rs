@@ -71,7 +71,7 @@ impl Control {
 
 pub(crate) async fn run_startup_verification(control: Control) {
     // The other holders replace a pin that is not announced, so these copies cannot wait.
-    let file_ids = control.lock_replica().list_possibly_torn_copies();
+    let file_ids = control.read_replica(|replica| replica.list_possibly_torn_copies());
     for file_id in file_ids {
         verify_changed_copy(&control, file_id).await;
     }
@@ -82,7 +82,7 @@ pub(crate) async fn run_startup_verification(control: Control) {
 /// Rereads each copy that another program has written since its last verification, pins first. Its commit marker proves
 /// nothing: a backup of a running daemon can have the marker without the pieces.
 async fn verify_changed_copies(control: &Control) {
-    let mut copies = control.lock_replica().list_local_copies();
+    let mut copies = control.read_replica(|replica| replica.list_local_copies());
     // A copy without a recorded ctime was completed just before, or during, the backup.
     let has_record = |file_id| control.0.verified_change_times.lock().get_time(file_id).is_some();
     copies.sort_by_cached_key(|copy| (!copy.is_pinned, has_record(copy.file_id)));
@@ -116,7 +116,7 @@ pub(crate) async fn run_background_scrub(control: Control, config: Config, mut p
                 None
             }
         };
-        let stored_bytes = control.lock_replica().get_storage_status().used_bytes;
+        let stored_bytes = control.read_replica(|replica| replica.get_storage_status().used_bytes);
         run_pass(&control, last_file_id, config.scrub_rate.get_bytes_per_second(stored_bytes)).await;
         progress = ScrubProgress::Finished { unix_seconds: get_unix_seconds() };
         progress.save(&control).await;
@@ -156,7 +156,7 @@ async fn scrub_copy(
     bytes_per_second: Option<u64>,
     report: &mut ScrubReport,
 ) -> Result<(), NodeError> {
-    let Some(copy) = control.lock_replica().get_local_copy(file_id) else { return Ok(()) };
+    let Some(copy) = control.read_replica(|replica| replica.get_local_copy(file_id)) else { return Ok(()) };
     let condition = verify_copy(control.store(), file_id, bytes_per_second).await?;
     report.checked_file_count += 1;
     report.checked_bytes += copy.size_bytes;

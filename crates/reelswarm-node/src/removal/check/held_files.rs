@@ -12,7 +12,6 @@ use crate::control::Control;
 use crate::error::NodeError;
 use crate::removal::inventory::Inventory;
 use crate::retention::{list_recoverable_pins, remove_expired_files, resolve_references};
-use crate::rpc::visit_with_log;
 use crate::text::abbreviate_id;
 use crate::transport::{Transport, WeakTransport};
 
@@ -74,20 +73,21 @@ pub(crate) async fn list_held_files(control: &Control, removed_ids: &BTreeSet<De
         }
     }
     for &device_id in removed_ids {
-        let holdings = control.lock_replica().log().list_holdings(device_id);
+        let holdings = control.read_log(|log| log.list_holdings(device_id));
         // A `Share` can arrive before the holdings of its sharer.
-        let shared_ids = control.lock_replica().log().list_device_files(device_id);
+        let shared_ids = control.read_log(|log| log.list_device_files(device_id));
         held_ids.extend(holdings.into_iter().map(|(file_id, _)| file_id).chain(shared_ids));
     }
-    visit_with_log(control, &Vec::from_iter(held_ids), |log, file_id| {
-        file_ids.extend(is_kept(log.get_file_state(file_id)).then_some(file_id));
-    })
-    .await;
+    control
+        .visit_with_log(&Vec::from_iter(held_ids), |log, file_id| {
+            file_ids.extend(is_kept(log.get_file_state(file_id)).then_some(file_id));
+        })
+        .await;
 
     let describe_error = |error| format!("cannot read the audit record, which lists the retracted files: {error}");
     file_ids.extend(list_announced_retained_pins(control, removed_ids).await.map_err(describe_error)?);
     for &device_id in &silent_ids {
-        let mut file_refs = control.lock_replica().log().list_retracted_pins(device_id);
+        let mut file_refs = control.read_log(|log| log.list_retracted_pins(device_id));
         file_ids.iter().for_each(|&file_id| _ = file_refs.remove(&FileRef::new(file_id)));
         remove_expired_files(control, device_id, &mut file_refs, removed_ids).await.map_err(describe_error)?;
         file_ids.extend(resolve_references(control, transport, &mut file_refs, removed_ids).await);
@@ -109,10 +109,11 @@ async fn list_announced_retained_pins(
     removed_ids: &BTreeSet<DeviceId>,
 ) -> Result<BTreeSet<FileId>, NodeError> {
     let mut file_ids = BTreeSet::new();
-    visit_with_log(control, &Vec::from_iter(control.list_recent_retractions().await?), |log, file_id| {
-        let is_pinned = removed_ids.iter().any(|&device_id| log.get_holding(device_id, file_id).is_pinned);
-        file_ids.extend((is_pinned && log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
-    })
-    .await;
+    control
+        .visit_with_log(&Vec::from_iter(control.list_recent_retractions().await?), |log, file_id| {
+            let is_pinned = removed_ids.iter().any(|&device_id| log.get_holding(device_id, file_id).is_pinned);
+            file_ids.extend((is_pinned && log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
+        })
+        .await;
     Ok(file_ids)
 }

@@ -17,7 +17,7 @@ use crate::error::NodeError;
 use crate::fleet::{NamedDevice, list_admin_devices, name_devices};
 use crate::replica::NodeState;
 use crate::retention::RecoverySearch;
-use crate::rpc::{ping_device, ping_devices, visit_with_log};
+use crate::rpc::{ping_device, ping_devices};
 use crate::sharing::KeySurvey;
 use crate::text::abbreviate_id;
 use crate::transport::WeakTransport;
@@ -86,10 +86,12 @@ impl Control {
             if problems.is_empty() {
                 informed_ids.extend(&receiver_ids);
                 excluded_ids.extend(self.announce_removal(removed_ids, receiver_ids, false).await);
-                let replica = self.lock_replica();
-                excluded_ids.extend(witness_ids.iter().filter(|&&id| !replica.log().is_current(id)));
-                let mut covered_ids = targets.iter().flat_map(|&target| replica.log().list_covered_devices(target));
-                if covered_ids.any(|id| !removed_ids.contains(&id) && !replica.log().has_valid_removal(id)) {
+                let has_uncovered_device = self.read_log(|log| {
+                    excluded_ids.extend(witness_ids.iter().filter(|&&id| !log.is_current(id)));
+                    let mut covered_ids = targets.iter().flat_map(|&target| log.list_covered_devices(target));
+                    covered_ids.any(|id| !removed_ids.contains(&id) && !log.has_valid_removal(id))
+                });
+                if has_uncovered_device {
                     problems
                         .push("the member has a device that the checks did not cover; run the command again".into());
                 } else if witness_ids.is_disjoint(&excluded_ids) {
@@ -116,7 +118,7 @@ pub(crate) fn is_kept(state: FileState) -> bool {
 
 /// Returns whether any other current device answers.
 async fn probe_group(control: &Control) -> bool {
-    let device_ids = control.lock_replica().log().iter_current_device_ids().collect();
+    let device_ids = BTreeSet::from_iter(control.list_current_devices());
     !ping_devices(control, device_ids, |_, answering_ids| answering_ids.is_empty()).await.is_empty()
 }
 
@@ -131,10 +133,7 @@ async fn do_all_answer(control: &Control, device_ids: &[DeviceId]) -> bool {
 async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
     let (admin_ids, own_id) = (BTreeSet::from_iter(list_admin_devices(control)), control.device_id());
     // It decides a tie, and is the founder's device while that is current.
-    let senior_id = {
-        let replica = control.lock_replica();
-        admin_ids.iter().copied().min_by_key(|&id| !is_founding_device(replica.log(), id))
-    };
+    let senior_id = control.read_log(|log| admin_ids.iter().copied().min_by_key(|&id| !is_founding_device(log, id)));
     let is_majority = |answering_ids: &BTreeSet<DeviceId>| {
         let has_senior = senior_id.is_some_and(|id| id == own_id || answering_ids.contains(&id));
         let has_all_remaining = admin_ids.difference(removed_ids).all(|id| *id == own_id || answering_ids.contains(id));
@@ -144,14 +143,15 @@ async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId
     if is_majority(&answering_ids) {
         return Ok(answering_ids);
     }
-    let replica = control.lock_replica();
-    let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id && !removed_ids.contains(&id));
-    let devices = Vec::from_iter(silent_ids.map(|&id| NamedDevice::new(replica.log(), id)));
-    Err(format!(
-        "a device to be removed does not answer, and an admin beyond a network partition may be removing the other \
+    control.read_log(|log| {
+        let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id && !removed_ids.contains(&id));
+        let devices = Vec::from_iter(silent_ids.map(|&id| NamedDevice::new(log, id)));
+        Err(format!(
+            "a device to be removed does not answer, and an admin beyond a network partition may be removing the other \
          holders of its files; start that device, or more of these devices of admins: {}",
-        name_devices(devices.iter())
-    ))
+            name_devices(devices.iter())
+        ))
+    })
 }
 
 /// Only that device has invited itself.
@@ -163,11 +163,13 @@ fn is_founding_device(log: &Log, device_id: DeviceId) -> bool {
 }
 
 fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -> Option<String> {
-    let replica = control.lock_replica();
-    let current_ids = device_ids.iter().filter(|&&id| replica.log().is_current(id));
-    let devices = Vec::from_iter(current_ids.map(|&id| NamedDevice::new(replica.log(), id)));
-    (!devices.is_empty())
-        .then(|| format!("another admin is removing {}; try again when that has ended", name_devices(devices.iter())))
+    control.read_log(|log| {
+        let current_ids = device_ids.iter().filter(|&&id| log.is_current(id));
+        let devices = Vec::from_iter(current_ids.map(|&id| NamedDevice::new(log, id)));
+        (!devices.is_empty()).then(|| {
+            format!("another admin is removing {}; try again when that has ended", name_devices(devices.iter()))
+        })
+    })
 }
 
 /// Fails if another admin is removing all the devices that a member would keep.
@@ -176,20 +178,22 @@ fn check_siblings(
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> CheckResult {
-    let (replica, mut witness_ids) = (control.lock_replica(), BTreeSet::new());
-    let log = replica.log();
-    for member_id in BTreeSet::from_iter(removed_ids.iter().filter_map(|&id| log.get_member_id(id))) {
-        let sibling_ids = &log.list_covered_devices(RemovalTarget::Member(member_id)) - removed_ids;
-        let remaining_ids = sibling_ids.difference(excluded_ids).filter(|&&id| log.is_current(id));
-        match remaining_ids.min_by_key(|&&id| replica.synchronizer().get_presence(id)) {
-            None if !sibling_ids.is_disjoint(excluded_ids) => {
-                let name = log.get_member_name(member_id).unwrap_or_default();
-                return Err(format!("member {name:?} would have no device left"));
+    let mut witness_ids = BTreeSet::new();
+    control.read_replica(|replica| {
+        let log = replica.log();
+        for member_id in BTreeSet::from_iter(removed_ids.iter().filter_map(|&id| log.get_member_id(id))) {
+            let sibling_ids = &log.list_covered_devices(RemovalTarget::Member(member_id)) - removed_ids;
+            let remaining_ids = sibling_ids.difference(excluded_ids).filter(|&&id| log.is_current(id));
+            match remaining_ids.min_by_key(|&&id| replica.synchronizer().get_presence(id)) {
+                None if !sibling_ids.is_disjoint(excluded_ids) => {
+                    let name = log.get_member_name(member_id).unwrap_or_default();
+                    return Err(format!("member {name:?} would have no device left"));
+                }
+                witness_id => witness_ids.extend(witness_id),
             }
-            witness_id => witness_ids.extend(witness_id),
         }
-    }
-    Ok(witness_ids)
+        Ok(witness_ids)
+    })
 }
 
 /// Fails unless a device outside `excluded_ids` confirms a copy of each of `file_ids`.
@@ -201,11 +205,12 @@ async fn check_copies(control: &Control, file_ids: &[FileId], excluded_ids: &BTr
     }
 
     let mut member_names = BTreeSet::new();
-    visit_with_log(control, &file_ids, |log, file_id| {
-        let pinners = log.list_pinners(file_id).into_iter().filter(|id| !excluded_ids.contains(id));
-        member_names.extend(pinners.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
-    })
-    .await;
+    control
+        .visit_with_log(&file_ids, |log, file_id| {
+            let pinners = log.list_pinners(file_id).into_iter().filter(|id| !excluded_ids.contains(id));
+            member_names.extend(pinners.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
+        })
+        .await;
     let alternative = match member_names.len() {
         0 => String::new(),
         count => format!(", or start the other holders, which belong to {}", join_names(member_names, count)),
@@ -213,7 +218,7 @@ async fn check_copies(control: &Control, file_ids: &[FileId], excluded_ids: &BTr
     Err(format!(
         "the removal would lose every copy of {} that a device confirms now; first run `reelswarm drain` on the devices \
          to be removed or `reelswarm seed FILE` on another device{alternative}",
-        name_files(control.lock_replica().log(), &file_ids)
+        control.read_log(|log| name_files(log, &file_ids))
     ))
 }
 
@@ -231,7 +236,7 @@ async fn check_keys(
             "the removal would leave no device that answers and can derive the key of {}; first start a device \
              of another member that could fetch it, have the sharer run `reelswarm reshare FILE`, or give the member a \
              device that stays (`reelswarm invite --device` on one of its devices) and remove the others with --device",
-            name_files(control.lock_replica().log(), &file_ids)
+            control.read_log(|log| name_files(log, &file_ids))
         )
     })
 }
@@ -255,7 +260,7 @@ async fn check_retracted_keys(
         format!(
             "the removal would leave no device that answers and can derive the key of {}; first start a device of \
              another member that could fetch it, or wait until its grace period has ended",
-            name_files(control.lock_replica().log(), &file_ids)
+            control.read_log(|log| name_files(log, &file_ids))
         )
     })
 }

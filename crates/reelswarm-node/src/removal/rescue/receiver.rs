@@ -51,7 +51,7 @@ pub(crate) async fn run_rescue_receiver(
         let peer = stream.peer();
         tasks.retain(|_, task| !task.is_finished());
         let has_capacity = tasks.len() < MAX_UPLOADER_COUNT || tasks.contains_key(&peer);
-        if !has_capacity || control.is_removed() || !control.lock_replica().log().is_removed(peer) {
+        if !has_capacity || control.is_removed() || !control.read_log(|log| log.is_removed(peer)) {
             continue;
         }
         let (offer_budget, history) = uploaders.entry(peer).or_default();
@@ -110,9 +110,10 @@ async fn answer_offer(
 
 /// Returns `None` if the group does not take `file_id` from `uploader`.
 fn get_rescuable_size(control: &Control, file_id: FileId, uploader: DeviceId) -> Option<u64> {
-    let replica = control.lock_replica();
-    let file = replica.log().get_file(file_id)?;
-    replica.log().is_rescuable(file_id, uploader, MAX_UNCONFIRMED_BYTES).then_some(file.description.size_bytes)
+    control.read_log(|log| {
+        let file = log.get_file(file_id)?;
+        log.is_rescuable(file_id, uploader, MAX_UNCONFIRMED_BYTES).then_some(file.description.size_bytes)
+    })
 }
 
 /// `unfinished_upload` is a file and the time since the uploader last began it.

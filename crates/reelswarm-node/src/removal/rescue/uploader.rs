@@ -43,7 +43,7 @@ impl Uploader {
     async fn run_rounds(&self) {
         let mut interval = MIN_ROUND_INTERVAL;
         loop {
-            let copies = self.control.lock_replica().list_local_copies().into_iter();
+            let copies = self.control.read_replica(|replica| replica.list_local_copies().into_iter());
             // A cached copy is the last one if both holders have died.
             let file_ids: Vec<_> = copies
                 .filter(|copy| copy.is_pinned || copy.is_complete || copy.has_output)
@@ -62,10 +62,11 @@ impl Uploader {
     /// The order survives a restart, so an upload returns to the receiver that has its first pieces.
     fn rank_receivers(&self) -> Vec<DeviceId> {
         let group = self.control.get_group_view();
-        let replica = self.control.lock_replica();
-        let mut candidates = ContactSelector::new(replica.log(), self.control.device_id()).into_candidates();
-        candidates.sort_by_key(|(_, info)| (!info.is_storage, info.site != group.own_site()));
-        candidates.into_iter().map(|(device_id, _)| device_id).collect()
+        self.control.read_log(|log| {
+            let mut candidates = ContactSelector::new(log, self.control.device_id()).into_candidates();
+            candidates.sort_by_key(|(_, info)| (!info.is_storage, info.site != group.own_site()));
+            candidates.into_iter().map(|(device_id, _)| device_id).collect()
+        })
     }
 
     async fn offer_to_group(&self, mut file_ids: Vec<FileId>) {
@@ -148,7 +149,8 @@ impl Uploader {
 
     async fn upload_copy(&self, mut stream: UploadStream, file_id: FileId, first_index: u32) -> Result<(), NodeError> {
         send_pieces(&self.control, &mut stream, file_id, first_index).await?;
-        let size_bytes = self.control.lock_replica().get_local_copy(file_id).map_or(0, |copy| copy.size_bytes);
+        let size_bytes =
+            self.control.read_replica(|replica| replica.get_local_copy(file_id).map_or(0, |copy| copy.size_bytes));
         run_commit(size_bytes, stream.read_message()).await
     }
 }

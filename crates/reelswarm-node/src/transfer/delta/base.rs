@@ -106,14 +106,15 @@ pub fn select_base(
 
 /// `replaced_id` comes first, and then the most recent one.
 fn list_candidates(control: &Control, file_id: FileId, replaced_id: Option<FileId>) -> Option<Vec<FileId>> {
-    let replica = control.lock_replica();
-    let share = replica.log().get_file(file_id).filter(|file| file.description.size_bytes >= MIN_DELTA_FILE_BYTES)?;
-    let (name, size_bytes) = (share.description.name, share.description.size_bytes);
-    let sizes = size_bytes / MAX_SIZE_RATIO..=size_bytes * MAX_SIZE_RATIO;
-    let copies = replica.list_local_copies().into_iter();
-    let copies = copies.filter(|copy| (copy.is_complete || copy.has_output) && sizes.contains(&copy.size_bytes));
-    let mut files = Vec::from_iter(copies.filter_map(|copy| replica.log().get_file(copy.file_id)));
-    drop(replica);
+    let (name, mut files) = control.read_replica(|replica| {
+        let share =
+            replica.log().get_file(file_id).filter(|file| file.description.size_bytes >= MIN_DELTA_FILE_BYTES)?;
+        let (name, size_bytes) = (share.description.name, share.description.size_bytes);
+        let sizes = size_bytes / MAX_SIZE_RATIO..=size_bytes * MAX_SIZE_RATIO;
+        let copies = replica.list_local_copies().into_iter();
+        let copies = copies.filter(|copy| (copy.is_complete || copy.has_output) && sizes.contains(&copy.size_bytes));
+        Some((name, Vec::from_iter(copies.filter_map(|copy| replica.log().get_file(copy.file_id)))))
+    })?;
     files.retain(|file| file.state == FileState::Live);
     let get_rank = |file: &reelswarm_log::File| {
         Reverse((
