@@ -1,6 +1,7 @@
 """Measures one flash crowd on a rate-limited network and prints the result as one JSON line."""
 
 import argparse
+import dataclasses
 import json
 import re
 import statistics
@@ -37,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     add_scale_options(parser)
     parser.add_argument("--scenario", choices=SCENARIOS, default="uniform")
+    parser.add_argument("--disk-mb-s", type=float, help="give each node a disk with this rate in each direction")
     parser.add_argument("--subscribe", action="store_true", help="fetch through subscriptions instead of commands")
     parser.add_argument("--probes", action="store_true", help="time new entries and small fetches during the crowd")
     parser.add_argument("--completions", type=Path, metavar="PATH", help="write one JSON line per fetcher")
@@ -221,6 +223,8 @@ def main() -> int:
     arguments = parse_arguments()
     scale = read_scale(arguments)
     plan = SCENARIOS[arguments.scenario](scale, Random(arguments.seed))
+    if arguments.disk_mb_s:
+        plan = dataclasses.replace(plan, disk_mbit_s=8 * arguments.disk_mb_s, source_mbit_s=8 * arguments.disk_mb_s)
     return run_benchmark(arguments, plan.sites, lambda testbed: Crowd(arguments, scale, plan, testbed).measure_crowd())
 
 

@@ -24,7 +24,7 @@ pub use layout::{MAX_FILE_BYTES, MAX_PIECE_BYTES, MIN_PIECE_BYTES, PieceLayout, 
 pub use manifest::{SignedHash, compute_manifest_root};
 pub use piece::{
     PieceCipher, PieceSealer, RangeDecryptor, ResealedPiece, SubtreeHash, combine_subtrees, hash_piece,
-    hash_plaintext_piece,
+    hash_plaintext_piece, hash_split_piece,
 };
 pub use recipe::RecipeKey;
 pub use secret::{AgreementKey, EpochKey, FileKey, KEY_BYTES, WrappableKey};

@@ -114,6 +114,11 @@ pub fn hash_piece(ciphertext: &[u8]) -> Digest {
     blake3::hash(ciphertext).into()
 }
 
+/// As [`hash_piece`], for a piece whose tag is stored elsewhere.
+pub fn hash_split_piece(data: &[u8], tag: &[u8; TAG_BYTES]) -> Digest {
+    blake3::Hasher::new().update(data).update(tag).finalize().into()
+}
+
 /// The BLAKE3 chaining value of one plaintext piece, or the root hash if the file has only one piece.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SubtreeHash(ChainingValue);

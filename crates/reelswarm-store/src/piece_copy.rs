@@ -102,6 +102,11 @@ impl PieceCopy {
         dispatch!(self, copy => copy.has_costly_sync())
     }
 
+    /// Reads some pieces back that a checkpoint has synced, for at most a few seconds. Only a later verification reports damage.
+    pub fn read_behind_writes(&self) {
+        dispatch!(self, copy => copy.read_behind_writes())
+    }
+
     /// Makes the pieces written so far survive power loss.
     pub fn checkpoint(&self) -> Result<()> {
         dispatch!(self, copy => copy.checkpoint())

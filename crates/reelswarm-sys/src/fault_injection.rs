@@ -15,8 +15,11 @@ pub enum SystemCall {
     RenameNoReplace,
     HardLink,
     WriteAttribute,
+    MonitorAccess,
     /// Its failure makes the volume count as HFS+.
     KeepHoles,
+    /// Its failure makes a write succeed without an effect.
+    KeepWrite,
 }
 
 type Interceptor = Box<dyn FnMut(SystemCall) -> Result<(), Errno>>;

@@ -1,5 +1,13 @@
 //! Every system call whose behaviour differs between Linux and macOS, or between file systems.
 
+/// In tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
+macro_rules! fail_if_injected {
+    ($call:ident) => {
+        #[cfg(feature = "fault-injection")]
+        $crate::fault_injection::intercept_call($crate::fault_injection::SystemCall::$call)?;
+    };
+}
+
 #[cfg(feature = "fault-injection")]
 pub mod fault_injection;
 mod mounts;
@@ -9,9 +17,11 @@ mod superblock;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(target_os = "macos", path = "macos.rs")]
 mod system;
+mod uncached;
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, IntoRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -26,9 +36,11 @@ pub use serial_number::read_serial_number;
 pub use socket_owner::is_client_owned_by_user;
 pub use superblock::has_common_superblock;
 pub use system::{
-    USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_stable_inodes, has_visible_writer,
-    is_every_write_observable, may_delay_frees, probe_lease, protect_dirty_pages, start_mapping_search,
+    AccessMonitor, USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_exact_timestamps, has_stable_inodes,
+    has_visible_writer, is_every_write_observable, may_delay_frees, probe_lease, protect_dirty_pages,
+    start_mapping_search,
 };
+pub use uncached::{READ_ALIGNMENT_BYTES, UncachedFile};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseOutcome {
@@ -41,14 +53,8 @@ pub enum LeaseOutcome {
 
 /// A smaller source or output displaces little, and stays cached for the programs that open it next.
 const MIN_EVICTED_BYTES: u64 = 1 << 30;
-
-/// In tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
-macro_rules! fail_if_injected {
-    ($call:ident) => {
-        #[cfg(feature = "fault-injection")]
-        fault_injection::intercept_call(fault_injection::SystemCall::$call)?;
-    };
-}
+/// The largest unit of the page cache, which is evicted only as a whole.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
 /// A hint about a byte range of a file. It changes no data, so its failure is ignored.
 #[derive(Clone, Copy)]
@@ -75,6 +81,10 @@ pub fn allow_unsupported<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 pub fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     fail_if_injected!(Write);
+    #[cfg(feature = "fault-injection")]
+    if fault_injection::intercept_call(fault_injection::SystemCall::KeepWrite).is_err() {
+        return Ok(());
+    }
     file.write_all_at(bytes, offset)
 }
 
@@ -147,6 +157,14 @@ pub fn release_unwritten_blocks(file: &File) -> io::Result<()> {
 /// Whether the plaintext at `path` is evicted from the page cache after its use.
 pub fn should_evict(path: &Path, size_bytes: u64) -> bool {
     size_bytes >= MIN_EVICTED_BYTES && system::supports_eviction(path)
+}
+
+/// Makes the next read of `range` come from the volume, also while other parts of the read-only `file` are written.
+pub fn evict_cached_range(file: &File, range: Range<u64>) -> io::Result<()> {
+    system::evict_aligned_range(
+        file,
+        range.start - range.start % MAX_FOLIO_BYTES..range.end.next_multiple_of(MAX_FOLIO_BYTES),
+    )
 }
 
 /// `renameat2(RENAME_NOREPLACE)` on Linux, `renameatx_np(RENAME_EXCL)` on macOS. May be unsupported.

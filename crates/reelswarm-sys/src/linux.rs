@@ -1,5 +1,10 @@
 //! The Linux implementation of the platform calls.
 
+#[path = "linux_direct_io.rs"]
+mod direct_io;
+#[path = "linux_monitor.rs"]
+mod monitor;
+
 use std::fs::{self, File};
 use std::io;
 use std::num::NonZeroU64;
@@ -12,6 +17,8 @@ pub(crate) use libc::TCP_NOTSENT_LOWAT;
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
+pub(crate) use self::direct_io::{enable_direct_reads, read_asynchronously};
+pub use self::monitor::AccessMonitor;
 use crate::{CacheAdvice, LeaseOutcome};
 
 /// The only namespace that affects neither access nor execution.
@@ -64,6 +71,13 @@ pub fn evict_cached_pages(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
+/// A folio that a neighbouring write has made dirty would stay cached, so the range is written first.
+pub(crate) fn evict_aligned_range(file: &File, range: Range<u64>) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    write_dirty_pages(file, range.start, range.end - range.start, flags)?;
+    Ok(rustix::fs::fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed)?)
+}
+
 /// Eviction reopens the files of a directory, which takes a round trip on a network volume.
 pub(crate) fn supports_eviction(path: &Path) -> bool {
     rustix::fs::statfs(path).is_ok_and(|volume| is_local_disk(volume.f_type as u32))
@@ -114,9 +128,12 @@ pub fn probe_lease(file: &File) -> io::Result<LeaseOutcome> {
 
 /// Starts the write-back of a range, which write-protects its pages in every mapping. The fault of the next store then
 /// advances the ctime.
-#[allow(unsafe_code)]
 pub fn protect_dirty_pages(file: &File, offset: u64, length: usize) -> io::Result<()> {
-    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    write_dirty_pages(file, offset, length as u64, libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE)
+}
+
+#[allow(unsafe_code)]
+fn write_dirty_pages(file: &File, offset: u64, length: u64, flags: libc::c_uint) -> io::Result<()> {
     // SAFETY: the call takes only integers.
     let status = unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) };
     crate::allow_unsupported(crate::check_status(status)).map(drop)
@@ -131,13 +148,29 @@ pub fn is_every_write_observable(file: &File, lease: LeaseOutcome) -> bool {
 
 /// Whether an item on the volume of `path` is known to keep its inode number when the kernel evicts it from its cache.
 pub fn has_stable_inodes(path: &Path) -> bool {
-    let file_system_type = rustix::fs::statfs(path).map(|volume| volume.f_type as u32);
-    file_system_type.is_ok_and(|actual| is_local_disk(actual) || actual == TMPFS_MAGIC)
+    rustix::fs::statfs(path).is_ok_and(|volume| is_local(volume.f_type as u32))
+}
+
+/// Whether only this machine writes to the volume of `path`, and that enforces modes and has a ctime in nanoseconds.
+pub fn has_exact_timestamps(path: &Path) -> bool {
+    has_stable_inodes(path)
+}
+
+pub(crate) fn is_on_local_volume(file: &File) -> bool {
+    get_file_system_type(file).is_ok_and(is_local)
+}
+
+fn is_on_btrfs(file: &File) -> bool {
+    get_file_system_type(file).is_ok_and(|actual| actual == BTRFS_MAGIC)
 }
 
 /// Finds nothing: [`probe_lease`] and [`protect_dirty_pages`] cover mappings.
 pub fn start_mapping_search(_paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
     Arc::new(false.into())
+}
+
+fn is_local(file_system_type: u32) -> bool {
+    is_local_disk(file_system_type) || file_system_type == TMPFS_MAGIC
 }
 
 fn is_local_disk(file_system_type: u32) -> bool {

@@ -54,6 +54,15 @@ pub fn has_stable_inodes(path: &Path) -> bool {
     rustix::fs::statfs(path).is_ok_and(|volume| is_local_disk(&volume))
 }
 
+/// Whether only this machine writes to the volume of `path`, and that enforces modes and has a ctime in nanoseconds.
+pub fn has_exact_timestamps(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|volume| has_type(&volume, b"apfs\0"))
+}
+
+pub(crate) fn is_on_local_volume(file: &File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|volume| is_local_disk(&volume))
+}
+
 fn is_local_disk(volume: &StatFs) -> bool {
     has_type(volume, b"apfs\0") || has_type(volume, b"hfs\0")
 }
@@ -77,19 +86,58 @@ pub(crate) fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
     crate::check_status(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_PUNCHHOLE, &raw const hole) })
 }
 
-/// Drops the pages of `file` from the page cache. macOS lacks `posix_fadvise`, and `F_NOCACHE` still reads cached pages.
-#[allow(unsafe_code)]
+/// Drops the pages of `file` from the page cache.
 pub fn evict_cached_pages(file: &File) -> io::Result<()> {
-    let size_bytes = file.metadata()?.len() as usize;
+    evict_aligned_range(file, 0..u64::MAX)
+}
+
+/// macOS lacks `posix_fadvise`. `range` starts at a page boundary.
+#[allow(unsafe_code)]
+pub(crate) fn evict_aligned_range(file: &File, range: Range<u64>) -> io::Result<()> {
+    let size_bytes = file.metadata()?.len().min(range.end).saturating_sub(range.start) as usize;
+    if size_bytes == 0 {
+        return Ok(());
+    }
+    let (descriptor, offset) = (file.as_raw_fd(), range.start as i64);
     // SAFETY: the kernel chooses the address, and the mapping is never dereferenced.
     unsafe {
         let address =
-            libc::mmap(std::ptr::null_mut(), size_bytes, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), 0);
+            libc::mmap(std::ptr::null_mut(), size_bytes, libc::PROT_READ, libc::MAP_SHARED, descriptor, offset);
         if address == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
         let result = crate::check_status(libc::msync(address, size_bytes, libc::MS_SYNC | libc::MS_INVALIDATE));
         result.and(crate::check_status(libc::munmap(address, size_bytes)))
+    }
+}
+
+/// `F_NOCACHE` still reads cached pages.
+pub(crate) fn enable_direct_reads(_file: &File) -> bool {
+    false
+}
+
+pub(crate) fn read_asynchronously(_file: &File, _offset: u64, _buffer: &mut [u8]) -> io::Result<usize> {
+    Err(Errno::NOTSUP.into())
+}
+
+/// No interface without an entitlement reports which process has written a file, so this type has no value.
+pub enum AccessMonitor {}
+
+impl AccessMonitor {
+    pub fn new() -> io::Result<Self> {
+        Err(Errno::NOTSUP.into())
+    }
+
+    pub fn watch_file(&self, _file: &File, _includes_opens: bool) -> io::Result<()> {
+        match *self {}
+    }
+
+    pub fn is_watching(&self, _file: &File) -> bool {
+        match *self {}
+    }
+
+    pub fn take_foreign_access(&self) -> bool {
+        match *self {}
     }
 }
 

@@ -67,17 +67,19 @@ impl Session {
         }
     }
 
-    /// Returns `None` unless the daemon is sealing or fetching `file`.
+    /// Returns `None` unless the daemon is sealing, fetching or verifying `file`.
     pub async fn sample_transfer(&self, file: &str) -> Option<Progress> {
         let reply = self.client.send_request(GetProgress { file: file.to_owned() }).await.ok()?;
-        let TransferProgress { phase, completed_bytes, size_bytes, peer_count, waiting_reason, .. } = reply.transfer?;
+        let TransferProgress { phase, completed_bytes, verified_bytes, size_bytes, peer_count, waiting_reason, .. } =
+            reply.transfer?;
         let label = match (phase, waiting_reason) {
             (Phase::Serving, _) => return None,
             (Phase::Sealing, _) => "Sealing".to_owned(),
+            (Phase::Verifying, _) => "Verifying".to_owned(),
             (Phase::Fetching, Some(reason)) => return Some(Progress::Waiting { reason }),
             (Phase::Fetching, None) => format!("Fetching ({})", format_count(peer_count, "peer")),
         };
-        Some(Progress::Transferring { label, completed_bytes, size_bytes })
+        Some(Progress::Transferring { label, completed_bytes: verified_bytes.unwrap_or(completed_bytes), size_bytes })
     }
 }
 

@@ -90,7 +90,7 @@ pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeEr
     let samples = [JobState::Queued, JobState::Running, JobState::Paused, JobState::Failed]
         .map(|state| (render_label("state", state), jobs.iter().filter(|job| job.state == state).count() as u64));
     text += &render_family("jobs", "Background fetches.", samples);
-    let samples = [Phase::Sealing, Phase::Fetching, Phase::Serving].map(|phase| {
+    let samples = [Phase::Sealing, Phase::Fetching, Phase::Verifying, Phase::Serving].map(|phase| {
         (render_label("phase", phase), transfers.iter().filter(|transfer| transfer.phase == phase).count() as u64)
     });
     text += &render_family("transfers", "Files in transfer.", samples);

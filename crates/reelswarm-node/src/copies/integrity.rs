@@ -1,13 +1,12 @@
 //! Checks a stored copy for a receipt or a scrub. An unchanged ctime shows that no process wrote to it after its
 //! verification.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::Event;
-use reelswarm_store::{PieceStore, StoreError, StoredCopy};
+use reelswarm_store::{CopyVerification, PieceStore};
 use tokio::time::{Instant, sleep_until};
 
 use super::change_times::ChangeTime;
@@ -15,8 +14,17 @@ use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
 
-/// Read by one blocking call, between which the rate limit and cancellation apply.
-const CHUNK_BYTES: usize = 4 << 20;
+/// Without a rate limit, one blocking call makes this many reads of a few MiB. A cancellation applies between calls.
+const READS_PER_CALL: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum VerificationPurpose {
+    /// For a new copy, the reads behind its writes count.
+    Receipt,
+    Scrub {
+        bytes_per_second: Option<u64>,
+    },
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CopyCondition {
@@ -25,11 +33,10 @@ pub(crate) enum CopyCondition {
 }
 
 impl Control {
-    /// Reads every piece.
     pub(crate) async fn check_copy_content(&self, file_id: FileId) -> Event {
         // Read first, so that a write during the verification causes another one.
         let change_time = self.read_change_time(file_id).await;
-        let result = verify_copy(self.store(), file_id, None).await;
+        let result = verify_copy(self.store(), file_id, VerificationPurpose::Receipt).await;
         // The requester cannot rely on an unreadable copy, so it is withdrawn like a damaged one.
         let result = result.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot verify a copy"));
         let (Ok(CopyCondition::Intact), Some(change_time)) = (result, change_time) else {
@@ -75,42 +82,36 @@ impl Control {
 pub(crate) async fn verify_copy(
     store: &Arc<PieceStore>,
     file_id: FileId,
-    bytes_per_second: Option<u64>,
+    purpose: VerificationPurpose,
 ) -> Result<CopyCondition, NodeError> {
-    let store = store.clone();
-    let Some(copy) = run_blocking(move || store.open_copy(file_id)).await? else { return Ok(CopyCondition::Damaged) };
-    let (layout, metadata_copy) = (copy.layout(), copy.clone());
-    let mut is_intact = run_blocking(move || start_verification(&metadata_copy)).await?;
-    let chunk_piece_count = CHUNK_BYTES.div_ceil(layout.piece_bytes());
-    for first_index in (0..layout.piece_count()).step_by(chunk_piece_count) {
-        let piece_indexes = first_index..layout.piece_count().min(first_index + chunk_piece_count as u32);
-        let chunk_bytes = piece_indexes.len() * layout.piece_bytes();
-        let (start_time, copy) = (Instant::now(), copy.clone());
-        is_intact &= run_blocking(move || verify_pieces(&copy, piece_indexes)).await?;
-        if let Some(rate) = bytes_per_second.filter(|_| is_intact) {
-            sleep_until(start_time + Duration::from_secs_f64(chunk_bytes as f64 / rate as f64)).await;
+    let (owner, accepts_earlier_reads) = (store.clone(), purpose == VerificationPurpose::Receipt);
+    let start_verification =
+        move || owner.open_copy(file_id)?.map(|copy| CopyVerification::start(copy, accepts_earlier_reads)).transpose();
+    let Some(verification) = run_blocking(start_verification).await?.map(Arc::new) else {
+        return Ok(CopyCondition::Damaged);
+    };
+    let progress = verification.is_first().then(|| store.read_backs().add_entry(file_id, verification.size_bytes()));
+    let mut is_intact = verification.is_intact();
+    loop {
+        let (start_time, start_bytes) = (Instant::now(), verification.count_verified_bytes());
+        progress.iter().for_each(|progress| progress.set_verified_bytes(start_bytes));
+        let rate = match purpose {
+            VerificationPurpose::Scrub { bytes_per_second } if is_intact => bytes_per_second,
+            _ => None,
+        };
+        let (handle, read_count) = (verification.clone(), if rate.is_some() { 1 } else { READS_PER_CALL });
+        is_intact &= run_blocking(move || handle.verify_pieces(read_count)).await? && verification.is_intact();
+        if let Some(rate) = rate.filter(|_| is_intact) {
+            let read_bytes = verification.count_verified_bytes() - start_bytes;
+            sleep_until(start_time + Duration::from_secs_f64(read_bytes as f64 / rate as f64)).await;
         }
-    }
-    Ok(if is_intact && copy.is_committed() { CopyCondition::Intact } else { CopyCondition::Damaged })
-}
-
-/// Returns whether the metadata is intact. A failed eviction says nothing about the copy, so the pieces are still read.
-fn start_verification(copy: &StoredCopy) -> Result<bool, StoreError> {
-    if let Err(error) = copy.evict_cached_pages() {
-        tracing::warn!(%error, "the verification may read the page cache instead of the drive");
-    }
-    check_intact(copy.verify_metadata())
-}
-
-fn verify_pieces(copy: &StoredCopy, mut piece_indexes: Range<u32>) -> Result<bool, StoreError> {
-    piece_indexes.try_fold(true, |is_intact, index| Ok(is_intact & check_intact(copy.read_piece(index))?))
-}
-
-/// Separates damage, which gives `Ok(false)`, from errors that say nothing about the copy.
-fn check_intact<T>(result: Result<T, StoreError>) -> Result<bool, StoreError> {
-    match result {
-        Err(error) if error.is_damage() => Ok(false),
-        result => result.map(|_| true),
+        if verification.is_finished() {
+            return Ok(if is_intact && verification.is_intact() {
+                CopyCondition::Intact
+            } else {
+                CopyCondition::Damaged
+            });
+        }
     }
 }
 
@@ -140,7 +141,7 @@ mod tests {
         }
         copy.commit(copy.compute_manifest_root()).unwrap();
         let initial_bytes = count_read_bytes();
-        assert_eq!(verify_copy(&store, file_id, None).await.unwrap(), CopyCondition::Intact);
+        assert_eq!(verify_copy(&store, file_id, VerificationPurpose::Receipt).await.unwrap(), CopyCondition::Intact);
         assert!(count_read_bytes() - initial_bytes >= layout.size_bytes());
     }
 }

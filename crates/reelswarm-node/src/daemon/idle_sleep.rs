@@ -40,10 +40,11 @@ fn list_work(control: &Control, transfers: &Transfers) -> Work {
     let pending_shares = control.list_unsaved_shares().into_iter().filter(|share| share.state == ShareState::Pending);
     let mut work: Work = pending_shares.map(|share| (share.file_id, 0)).collect();
     for progress in transfers.list_progress() {
+        let local_bytes = progress.completed_bytes + progress.verified_bytes.unwrap_or(0);
         if let Some(share_progress) = work.get_mut(&progress.file_id) {
-            *share_progress = progress.completed_bytes + progress.uploaded_bytes;
-        } else if progress.phase == Phase::Fetching {
-            work.insert(progress.file_id, progress.completed_bytes);
+            *share_progress = local_bytes + progress.uploaded_bytes;
+        } else if matches!(progress.phase, Phase::Fetching | Phase::Verifying) {
+            work.insert(progress.file_id, local_bytes);
         }
     }
     work

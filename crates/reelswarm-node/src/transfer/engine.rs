@@ -483,7 +483,7 @@ impl Engine {
         let needs_cache = |file: &&OpenFile| match file.get_phase() {
             Phase::Sealing => true,
             Phase::Fetching => self.swarm.count_peers(file.session.swarm_id) > 1,
-            Phase::Serving => false,
+            Phase::Verifying | Phase::Serving => false,
         };
         let cache_count = self.files.values().filter(needs_cache).count();
         for file in self.files.values() {

@@ -126,7 +126,7 @@ impl<'a> Fetch<'a> {
                         timeout(RESCUE_DOWNLOAD_TIMEOUT, self.run_download(&info)).await.unwrap_or(Err(error.into()))
                     }
                     (Step::Transfer, _) => self.run_download(&info).await,
-                    (Step::Commit, Some((manifest_root, _))) => self.commit_copy(manifest_root).await,
+                    (Step::Commit, Some((root, sealed_digest))) => self.commit_copy(root, &sealed_digest).await,
                     (Step::Finish, Some((_, sealed_digest))) => return Ok(sealed_digest),
                     (Step::Commit | Step::Finish, None) => unreachable!("`poll_step` has waited for the manifest"),
                 };
@@ -178,11 +178,11 @@ impl<'a> Fetch<'a> {
         Ok(())
     }
 
-    async fn commit_copy(&self, manifest_root: Digest) -> Result<(), StepError> {
+    async fn commit_copy(&self, manifest_root: Digest, sealed_digest: &SealedDigest) -> Result<(), StepError> {
         let copy = self.get_guard().target.copy.clone();
         run_step(move || copy.commit(manifest_root)).await?;
         match &self.output {
-            Some(output) => output.verify_content().await,
+            Some(output) => output.verify_content(sealed_digest).await,
             None => Ok(()),
         }
     }

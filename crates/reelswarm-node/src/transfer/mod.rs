@@ -1,8 +1,7 @@
 //! Moves file content: sealing, fetching and serving.
 //!
 //! One task (`engine`) runs the swarm state machine for all files. Hashing, encryption and disk I/O
-//! run on blocking threads, one piece at a time, so that they overlap with the transfer. Only the
-//! read-back of an output follows its last piece.
+//! run on blocking threads, one piece at a time, so that they overlap with the transfer. So does most of the read-back.
 
 mod claimed_piece;
 mod delta;
@@ -33,7 +32,7 @@ mod staging;
 mod stall_monitor;
 mod storage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
@@ -41,7 +40,7 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{Digest, FileId, SigningKey};
 use reelswarm_proto::swarm::{Bottleneck, TrafficClass};
 pub use reelswarm_proto::transfer::Phase;
-use reelswarm_store::{LinkPolicy, PieceStore};
+use reelswarm_store::{LinkPolicy, PieceStore, ReadBackProgress};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
@@ -102,6 +101,8 @@ pub struct TransferProgress {
     pub is_playback: bool,
     pub size_bytes: u64,
     pub completed_bytes: u64,
+    /// The part that has been read back from its volume. `None` unless `phase` is [`Phase::Verifying`].
+    pub verified_bytes: Option<u64>,
     /// The part of `completed_bytes` that is in the sealed copy.
     #[serde(skip)]
     pub sealed_bytes: u64,
@@ -113,6 +114,38 @@ pub struct TransferProgress {
     pub waiting_reason: Option<String>,
     /// `None` unless pieces are being downloaded.
     pub bottleneck: Option<Bottleneck>,
+}
+
+impl TransferProgress {
+    /// Returns a fetch of which nothing is known yet.
+    pub fn new(file_id: FileId) -> Self {
+        Self {
+            file_id,
+            phase: Phase::Fetching,
+            is_playback: false,
+            size_bytes: 0,
+            completed_bytes: 0,
+            verified_bytes: None,
+            sealed_bytes: 0,
+            downloaded_bytes: 0,
+            reused_bytes: 0,
+            uploaded_bytes: 0,
+            peer_count: 0,
+            waiting_reason: None,
+            bottleneck: None,
+        }
+    }
+
+    /// Of two read-backs of one file, the one that is further behind is shown.
+    fn show_read_back(&mut self, read_back: &ReadBackProgress) {
+        let verified_bytes = Some(read_back.verified_bytes().min(self.verified_bytes.unwrap_or(u64::MAX)));
+        // Another fetch of the file may still be waiting for pieces.
+        if self.waiting_reason.is_none() || self.completed_bytes == self.size_bytes {
+            let (size_bytes, completed_bytes) = (read_back.size_bytes, read_back.size_bytes);
+            let (phase, waiting_reason, bottleneck) = (Phase::Verifying, None, None);
+            *self = Self { phase, size_bytes, completed_bytes, verified_bytes, waiting_reason, bottleneck, ..*self };
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -140,7 +173,12 @@ impl Transfers {
     }
 
     pub fn get_progress(&self, file_id: FileId) -> Option<TransferProgress> {
-        self.progress.lock().get(&file_id).cloned()
+        let mut progress = self.progress.lock().get(&file_id).cloned();
+        for read_back in self.context.store.read_backs().list_entries().iter().filter(|entry| entry.file_id == file_id)
+        {
+            progress.get_or_insert_with(|| TransferProgress::new(file_id)).show_read_back(read_back);
+        }
+        progress
     }
 
     /// Sets the class of each running job, by file.
@@ -153,7 +191,10 @@ impl Transfers {
     }
 
     pub fn list_progress(&self) -> Vec<TransferProgress> {
-        self.progress.lock().values().cloned().collect()
+        let read_backs = self.context.store.read_backs().list_entries();
+        let mut file_ids = BTreeSet::from_iter(self.progress.lock().keys().copied());
+        file_ids.extend(read_backs.iter().map(|entry| entry.file_id));
+        file_ids.into_iter().filter_map(|file_id| self.get_progress(file_id)).collect()
     }
 
     /// Makes the pieces fetched so far durable. Call it before the daemon stops.

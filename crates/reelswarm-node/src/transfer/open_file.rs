@@ -122,6 +122,7 @@ impl OpenFile {
             // The fetch of the copy that has failed gets the error.
             let _ = session.storage.checkpoint();
             session.report_event(SessionEvent::Checkpointed);
+            session.storage.read_behind_writes();
         });
     }
 
@@ -166,6 +167,7 @@ impl OpenFile {
             is_playback: is_partial && self.uses.get_traffic_class(&[]) == Some(TrafficClass::Playback),
             size_bytes,
             completed_bytes,
+            verified_bytes: None,
             sealed_bytes: count_bytes(self.session.storage.count_sealed_pieces() as u64),
             downloaded_bytes: self.downloaded_bytes,
             reused_bytes: self.session.recipes.get().map_or(0, |recipes| recipes.get_reused_bytes()),

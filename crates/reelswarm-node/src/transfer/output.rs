@@ -6,9 +6,11 @@ use std::sync::Arc;
 use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_log::VerifiedEntry;
 use reelswarm_media::compute_media_fingerprint;
-use reelswarm_store::{FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy, SelectionWriter};
+use reelswarm_store::{
+    FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy, ProgressCheck, SelectionWriter, StoreError,
+};
 
-use super::error::{StepError, run_cancellable_step};
+use super::error::{StepError, run_step};
 use super::session::SessionGuard;
 use super::staging::StagingClaim;
 use super::{FetchOutcome, Transfers};
@@ -31,10 +33,23 @@ pub(super) struct LeasedOutput {
 }
 
 impl LeasedOutput {
-    /// Reads the complete output back from its volume.
-    pub async fn verify_content(&self) -> Result<(), StepError> {
-        let copy = self.copy.clone();
-        run_cancellable_step(move |cancellation| copy.verify_content(|| cancellation.is_cancelled())).await
+    /// Completes the read-back of the output, and checks its digest.
+    pub async fn verify_content(&self, sealed_digest: &SealedDigest) -> Result<(), StepError> {
+        let (copy, expected) = (self.copy.clone(), self.file_key.open_digest(sealed_digest).map_err(NodeError::other)?);
+        self.run_final_pass(move |should_continue| copy.verify_content(expected, should_continue)).await
+    }
+
+    /// Runs `read_back` on a blocking thread, and shows its progress. Dropping the future stops it.
+    pub async fn run_final_pass(
+        &self,
+        read_back: impl FnOnce(&dyn ProgressCheck) -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), StepError> {
+        let progress = self.control.store().read_backs().add_entry(self.file_id, self.copy.layout().size_bytes());
+        progress.set_verified_bytes(self.copy.count_verified_bytes());
+        // A blocked read must not keep the entry of a cancelled fetch.
+        let entry = Arc::downgrade(&progress);
+        let should_continue = move |bytes| entry.upgrade().map(|progress| progress.set_verified_bytes(bytes)).is_some();
+        run_step(move || read_back(&should_continue)).await
     }
 
     pub async fn discard_staging(mut self) -> Result<(), NodeError> {

@@ -54,7 +54,7 @@ impl Transfers {
             );
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
-        output.verify_content().await?;
+        output.verify_content(&file.sealed_digest).await?;
         let (output, control) =
             (PreparedOutput::new(output, None, &file.sealed_digest, share)?, self.context.control.clone());
         // A publication outlives a client that disconnects, and so must its record.

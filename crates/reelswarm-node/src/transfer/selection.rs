@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use reelswarm_crypto::{Digest, FileId, ShareKind};
@@ -14,7 +15,8 @@ use reelswarm_store::{
     EntryKind, ExpectedDigests, Selection, SelectionWriter, ShareListing, StoreError, sync_parent_directory,
 };
 
-use super::error::{StepError, run_cancellable_step};
+use super::error::{StepError, run_step};
+use super::output::LeasedOutput;
 use super::selection_history::{list_partial_histories, verify_histories};
 use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers};
 use crate::blocking::run_blocking;
@@ -22,6 +24,9 @@ use crate::catalog::{FileInfo, FileLookup};
 use crate::data_directory::{ExpectedVolume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::name_pattern::NamePattern;
+
+/// As long as 64 MB take at 1 Gbit/s.
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Transfers {
     /// Also returns the reader, which keeps the file's peers.
@@ -70,7 +75,7 @@ impl Transfers {
             let (items, copy, expected) = (selection.clone(), output.copy.clone(), expected.clone());
             let attempt = async {
                 let writer = Arc::new(access_staging(move || SelectionWriter::open(items, copy, expected)).await?);
-                write_selection(&writer, &mut reader).await.map(|()| writer)
+                write_selection(&output, &writer, &mut reader).await.map(|()| writer)
             };
             match attempt.await {
                 Ok(writer) => {
@@ -174,7 +179,11 @@ fn is_file_selected(patterns: &[NamePattern], path: &str) -> bool {
     items.any(|(path, is_directory)| patterns.iter().any(|pattern| pattern.is_item_match(path, is_directory)))
 }
 
-async fn write_selection(writer: &Arc<SelectionWriter>, reader: &mut RangeReader) -> Result<(), StepError> {
+async fn write_selection(
+    output: &LeasedOutput,
+    writer: &Arc<SelectionWriter>,
+    reader: &mut RangeReader,
+) -> Result<(), StepError> {
     let (layout, handle) = (reader.layout(), writer.clone());
     let [staged_ranges, missing_ranges] = access_staging(move || handle.list_ranges()).await?;
     for offsets in staged_ranges {
@@ -185,11 +194,26 @@ async fn write_selection(writer: &Arc<SelectionWriter>, reader: &mut RangeReader
         }
     }
     let handle = writer.clone();
-    consume_ranges(reader, missing_ranges, move |offset, bytes| handle.write_chunk(offset, &bytes)).await?;
+    tokio::select! {
+        result = consume_ranges(reader, missing_ranges, move |offset, bytes| handle.write_chunk(offset, &bytes)) => result?,
+        error = read_behind_writes(writer) => return Err(error),
+    }
     let handle = writer.clone();
     access_staging(move || handle.verify_digests()).await?;
     let handle = writer.clone();
-    run_cancellable_step(move |cancellation| handle.verify_content(|| cancellation.is_cancelled())).await
+    output.run_final_pass(move |should_continue| handle.verify_content(should_continue)).await
+}
+
+/// A selection is no target of its session, whose checkpoints therefore do not cover it. Returns only a failure.
+async fn read_behind_writes(writer: &Arc<SelectionWriter>) -> StepError {
+    loop {
+        tokio::time::sleep(SYNC_INTERVAL).await;
+        let [syncing_handle, reading_handle] = [writer.clone(), writer.clone()];
+        if let Err(error) = run_step(move || syncing_handle.sync_chunks()).await {
+            return error;
+        }
+        tokio::task::spawn_blocking(move || reading_handle.read_behind_writes());
+    }
 }
 
 /// Runs `job` on a blocking thread. Power loss or a user may have changed what an earlier attempt has staged.

@@ -227,6 +227,12 @@ impl PieceStorage {
         sources.into_iter().map(checkpoint_copy).fold(Ok(()), Result::and)
     }
 
+    /// Follows a checkpoint, and blocks for at most a few seconds for each copy.
+    pub fn read_behind_writes(&self) {
+        let sources = self.copies.lock().sources.clone();
+        sources.iter().for_each(PieceCopy::read_behind_writes);
+    }
+
     fn list_targets(&self) -> Vec<Arc<Target>> {
         self.copies.lock().targets.clone()
     }

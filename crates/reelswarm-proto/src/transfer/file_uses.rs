@@ -15,6 +15,8 @@ pub enum FileUse {
 pub enum Phase {
     Sealing,
     Fetching,
+    /// An output or a new copy is complete, and the rest of it is read back. The driver knows that, and [`FileUses`] does not.
+    Verifying,
     Serving,
 }
 

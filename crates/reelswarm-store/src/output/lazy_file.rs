@@ -6,23 +6,23 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags};
 
 pub(super) struct LazyFile {
     path: PathBuf,
-    flags: OFlags,
+    open_file: Box<OpenFile>,
     file: Mutex<Option<Arc<File>>>,
 }
 
+type OpenFile = dyn Fn(&Path) -> io::Result<File> + Send + Sync;
+
 impl LazyFile {
-    pub fn new(path: &Path, flags: OFlags) -> Self {
-        Self { path: path.to_owned(), flags: flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, file: Mutex::default() }
+    pub fn new(path: &Path, open_file: impl Fn(&Path) -> io::Result<File> + Send + Sync + 'static) -> Self {
+        Self { path: path.to_owned(), open_file: Box::new(open_file), file: Mutex::default() }
     }
 
     pub fn get_file(&self) -> io::Result<Arc<File>> {
         let mut file = self.file.lock();
-        let open_file = || rustix::fs::open(&self.path, self.flags, Mode::empty()).map(|file| Arc::new(file.into()));
-        let open_file = file.take().map_or_else(open_file, Ok)?;
+        let open_file = file.take().map_or_else(|| (self.open_file)(&self.path).map(Arc::new), Ok)?;
         Ok(file.insert(open_file).clone())
     }
 
@@ -42,6 +42,6 @@ impl LazyFile {
     }
 }
 
-fn release_file(file: Arc<File>) -> io::Result<()> {
+pub(super) fn release_file(file: Arc<File>) -> io::Result<()> {
     Arc::into_inner(file).map_or(Ok(()), reelswarm_sys::close_file)
 }

@@ -6,7 +6,6 @@
 mod block_usage;
 mod cache_window;
 mod lazy_file;
-mod ranges;
 mod reservation;
 mod staging;
 #[cfg(test)]
@@ -14,21 +13,21 @@ mod tests;
 mod tree;
 mod verification;
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::ShareKind;
 use reelswarm_sys::CacheAdvice;
-use rustix::fs::OFlags;
+use rustix::fs::CWD;
 
 pub(crate) use self::block_usage::{BlockUsage, VolumeOutputs};
 use self::cache_window::CacheWindow;
 use self::lazy_file::LazyFile;
-use self::ranges::RangeSet;
 pub(crate) use self::staging::{DEFERRED_NAME, STAGING_PREFIX, StagingDirectory};
 use self::tree::StagedTree;
 pub(crate) use self::tree::measure_item;
@@ -39,6 +38,8 @@ use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
 use crate::file_io::sync_directory;
 use crate::listing::PackedListing;
 use crate::name_rules::explain_refusal;
+use crate::ranges::RangeSet;
+use crate::read_back::{DescriptorUse, ReadBack, WriteGuard, find_unrestricted_mode};
 use crate::warnings::Warnings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,13 +62,21 @@ pub(crate) struct StagedOutput {
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
     writer: BulkWriter,
-    /// Covers the timestamps that the items had when they were last read back intact.
-    verified_stamp: Mutex<Option<blake3::Hash>>,
+    read_back: Arc<ReadBack>,
+    /// Covers the timestamps that the items had at the start of the last final pass. A write resets it.
+    final_stamp: Mutex<Option<blake3::Hash>>,
 }
 
 enum Content {
     File(LazyFile),
     Tree(Box<StagedTree>),
+}
+
+impl Content {
+    fn new_file(path: &Path, read_back: Arc<ReadBack>) -> Self {
+        read_back.guard().add_file(0, || fs::symlink_metadata(path));
+        Self::File(LazyFile::new(path, move |path| read_back.guard().open_for_writing(0, CWD, path)))
+    }
 }
 
 impl StagedOutput {
@@ -79,20 +88,24 @@ impl StagedOutput {
         explain_refusal(File::create_new(&probe_path).map(drop), "stage", path)?;
         verification::check_names(&staging.0, &[path])?;
         fs::remove_file(probe_path).add_context("stage", path)?;
-        let content_path = staging.content_path();
+        let (content_path, read_back) = (staging.content_path(), create_read_back(&staging, size_bytes));
         let content = match kind {
             ShareKind::File => {
-                let file = File::create_new(&content_path).add_context("stage", path)?;
+                let mode = read_back.guard().restrict_mode(0o666);
+                let file = File::options().write(true).create_new(true).mode(mode).open(&content_path);
+                let file = file.add_context("stage", path)?;
                 if !reelswarm_sys::fills_holes(&content_path) {
                     reelswarm_sys::allocate_file(&file, size_bytes).add_context("allocate", path)?;
                 }
-                Content::File(LazyFile::new(&content_path, OFlags::WRONLY))
+                drop(file);
+                Content::new_file(&content_path, read_back.clone())
             }
             ShareKind::Directory => {
-                Content::Tree(StagedTree::create(&content_path, size_bytes).add_context("stage", path)?.into())
+                let tree = StagedTree::create(&content_path, size_bytes, read_back.clone());
+                Content::Tree(tree.add_context("stage", path)?.into())
             }
         };
-        Ok(Self::new(path, staging, content, size_bytes))
+        Ok(Self::new(path, staging, content, size_bytes, read_back))
     }
 
     /// Continues a file, or the directory of `listing`. The caller verifies the `written_ranges` before it publishes.
@@ -103,23 +116,31 @@ impl StagedOutput {
         size_bytes: u64,
         written_ranges: impl Iterator<Item = Range<u64>>,
     ) -> Result<Self> {
-        let content_path = staging.content_path();
+        let (content_path, read_back) = (staging.content_path(), create_read_back(&staging, size_bytes));
         let content = match listing {
-            Some(listing) => StagedTree::open(&content_path, listing).map(Box::new).map(Content::Tree),
+            Some(listing) => {
+                StagedTree::open(&content_path, listing, read_back.clone()).map(Box::new).map(Content::Tree)
+            }
             // A write would also change the file under its other name, which belongs to the user.
             None if staging.may_be_linked() => None,
             None => fs::symlink_metadata(&content_path)
                 .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= size_bytes)
-                .then(|| Content::File(LazyFile::new(&content_path, OFlags::WRONLY))),
+                .then(|| Content::new_file(&content_path, read_back.clone())),
         };
-        let output =
-            Self::new(path, staging, content.ok_or(StoreError::StagingLost { path: content_path })?, size_bytes);
+        let content = content.ok_or(StoreError::StagingLost { path: content_path })?;
+        let output = Self::new(path, staging, content, size_bytes, read_back);
         written_ranges.for_each(|range| output.written_ranges.lock().insert(range));
         Ok(output)
     }
 
-    fn new(path: &Path, staging: StagingDirectory, content: Content, size_bytes: u64) -> Self {
-        let (written_ranges, has_sync_failed, writer, verified_stamp) = Default::default();
+    fn new(
+        path: &Path,
+        staging: StagingDirectory,
+        content: Content,
+        size_bytes: u64,
+        read_back: Arc<ReadBack>,
+    ) -> Self {
+        let (written_ranges, has_sync_failed, writer, final_stamp) = Default::default();
         let cache_window = reelswarm_sys::should_evict(&staging.0, size_bytes).then(|| Mutex::new(CacheWindow::new()));
         Self {
             path: path.to_owned(),
@@ -130,7 +151,8 @@ impl StagedOutput {
             cache_window,
             has_sync_failed,
             writer,
-            verified_stamp,
+            read_back,
+            final_stamp,
         }
     }
 
@@ -177,7 +199,9 @@ impl StagedOutput {
         check_range(offset, bytes.len(), self.size_bytes)?;
         match &self.content {
             Content::File(file) => {
-                file.write_with(|file| self.writer.write_at(file, offset, bytes)).add_context("write", &self.path)?;
+                let guard = self.read_back.guard();
+                file.write_with(|file| guard.run_write(0, file, || self.writer.write_at(file, offset, bytes)))
+                    .add_context("write", &self.path)?;
             }
             Content::Tree(tree) => {
                 if tree.write_at(offset, bytes)? == WriteOutcome::Deferred {
@@ -192,7 +216,7 @@ impl StagedOutput {
     pub(crate) fn record_write(&self, range: Range<u64>) {
         self.cache_window.iter().for_each(|window| window.lock().record_write(range.clone()));
         self.written_ranges.lock().insert(range);
-        *self.verified_stamp.lock() = None;
+        *self.final_stamp.lock() = None;
     }
 
     /// Writes dirty pages to disk, and leaves no descriptor open. Runs concurrently with writes.
@@ -203,10 +227,10 @@ impl StagedOutput {
         }
         // Only clean pages can be evicted, so the ranges are taken before the sync.
         let old_ranges = self.cache_window.as_ref().map(|window| window.lock().take_old_ranges());
-        let result = match &self.content {
+        let result = self.read_back.run_sync(|| match &self.content {
             Content::File(file) => file.get_file().and_then(|file| reelswarm_sys::sync_file(&file)),
             Content::Tree(tree) => tree.sync_entries(),
-        };
+        });
         old_ranges.into_iter().flatten().for_each(|range| match &self.content {
             Content::File(file) => {
                 _ = file.get_file().map(|file| reelswarm_sys::advise_cache(&file, range, CacheAdvice::Evict))
@@ -237,11 +261,16 @@ impl StagedOutput {
             Content::Tree(tree) => {
                 // The write that failed to create an entry may have been cancelled, and another has then written its piece.
                 tree.create_missing_entries()?;
+                tree.restore_modes()?;
                 tree.load_tables(&mut warnings)?;
                 tree.restore_modification_times(&mut warnings)?;
             }
             Content::File(file) => {
                 let file = file.get_file().add_context("open", &self.path)?;
+                if let Some(mode) = file.metadata().ok().and_then(|actual| find_unrestricted_mode(actual.mode())) {
+                    let result = file.set_permissions(Permissions::from_mode(mode));
+                    reelswarm_sys::allow_unsupported(result).add_context("set the mode of", &self.path)?;
+                }
                 metadata.apply(&file, &self.path, &mut warnings);
             }
         }
@@ -259,6 +288,10 @@ impl StagedOutput {
         }
         sync_directory(self.path.parent().expect("a resolved output path has a parent"))
     }
+}
+
+fn create_read_back(staging: &StagingDirectory, size_bytes: u64) -> Arc<ReadBack> {
+    ReadBack::new(size_bytes, WriteGuard::new(&staging.0, size_bytes, DescriptorUse::Temporary)).into()
 }
 
 /// Returns the absolute form of `path` and its parent directory. The existence test only saves a futile download;

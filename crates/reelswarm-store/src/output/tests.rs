@@ -298,14 +298,14 @@ fn listing_matches_specification_vector() {
 fn collision_error_names_both_paths() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().join("tree");
-    let tree = StagedTree::create(&root, 0).unwrap();
+    let tree = StagedTree::create(&root, 0, ReadBack::new(0, WriteGuard::new_void()).into()).unwrap();
     let earlier_entries = [build_entry("A.mov", EMPTY_FILE), build_entry("B.mov", EMPTY_FILE)];
-    earlier_entries.iter().for_each(|entry| tree.create_entry(entry, &[]).unwrap());
+    earlier_entries.iter().for_each(|entry| tree.create_entry(0, entry, &[]).unwrap());
     // On a case-sensitive volume, a hard link makes the two names resolve to one inode.
     if !root.join("b.mov").exists() {
         fs::hard_link(root.join("B.mov"), root.join("b.mov")).unwrap();
     }
-    let error = tree.create_entry(&build_entry("b.mov", EMPTY_FILE), &earlier_entries).unwrap_err();
+    let error = tree.create_entry(0, &build_entry("b.mov", EMPTY_FILE), &earlier_entries).unwrap_err();
     assert!(error.to_string().starts_with(r#""B.mov" and "b.mov" are the same name"#), "{error}");
 }
 
@@ -389,7 +389,7 @@ fn tree_whose_blocks_do_not_fit_creates_no_entry() {
     let listing =
         encode_with_root(&Vec::from_iter((100..200).map(|name| build_entry(&name.to_string(), kind.clone()))));
     let (root, size_bytes) = (directory.path().join("tree"), listing.len() as u64 + 100);
-    let mut tree = StagedTree::create(&root, size_bytes).unwrap();
+    let mut tree = StagedTree::create(&root, size_bytes, create_read_back(&StagingDirectory(root.clone()), 0)).unwrap();
     tree.block_usage.available_bytes = Some(10 * size_bytes);
     assert_error!(tree.write_at(0, &listing), TooFewBlocks);
     assert!(list_names(&root).is_empty());

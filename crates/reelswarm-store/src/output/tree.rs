@@ -2,13 +2,14 @@
 //!
 //! Every entry is created exclusively as soon as the listing is complete, so a name that the volume considers equal to
 //! another fails early. Directories come first, so no path can traverse a symbolic link. Writes do not wait for the
-//! creation of other files, and on most volumes a file is open only during a write.
+//! creation of other files, and no file stays open beyond the next sync.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -18,22 +19,27 @@ use rustix::fs::{AtFlags, Mode, OFlags};
 
 use super::WriteOutcome;
 use super::block_usage::BlockUsage;
-use super::lazy_file::LazyFile;
+use super::lazy_file::{LazyFile, release_file};
 use super::verification::check_tree_names;
 use crate::attributes::{apply_table, build_timestamps, report_losses};
 use crate::digests::DigestTable;
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{self, Entry, EntryKind, PackedListing};
 use crate::name_rules::{check_link_creation, explain_refusal};
+use crate::read_back::{ReadBack, find_unrestricted_mode};
 use crate::warnings::Warnings;
 
 /// Covers the oldest and the newest missing pieces, between which the swarm alternates.
 const MAX_OPEN_FILE_COUNT: usize = 32;
 
+type OpenFiles = VecDeque<(usize, Arc<File>)>;
+
 pub(super) struct StagedTree {
     root: LazyFile,
-    /// The files of the latest writes by entry index, on a volume that would fill their holes when they are closed.
-    open_files: Option<Mutex<VecDeque<(usize, File)>>>,
+    /// The files of the latest writes by entry index. `None` unless their holes would be filled when they are closed, or
+    /// they are guarded, so that each `open` changes their mode twice.
+    open_files: Option<Mutex<OpenFiles>>,
+    read_back: Arc<ReadBack>,
     size_bytes: u64,
     pub(super) block_usage: BlockUsage,
     /// The start of the stream, until it contains the whole listing.
@@ -50,16 +56,19 @@ struct CreatedEntries {
 }
 
 impl StagedTree {
-    pub fn create(path: &Path, size_bytes: u64) -> io::Result<Self> {
+    pub fn create(path: &Path, size_bytes: u64, read_back: Arc<ReadBack>) -> io::Result<Self> {
         fs::create_dir(path)?;
-        Ok(Self { block_usage: BlockUsage::measure_volume(path)?, ..Self::new(path, size_bytes) })
+        Ok(Self { block_usage: BlockUsage::measure_volume(path)?, ..Self::new(path, size_bytes, read_back) })
     }
 
     /// Returns `None` unless the tree at `path` has exactly the entries of `listing`, and no file is too long.
-    pub fn open(path: &Path, listing: Arc<PackedListing>) -> Option<Self> {
+    pub fn open(path: &Path, listing: Arc<PackedListing>, read_back: Arc<ReadBack>) -> Option<Self> {
         let has_entries = listing.entries().iter().all(|entry| measure_item(path, entry).is_some());
         (has_entries && check_tree_names(path, &listing).is_ok()).then(|| {
-            let (tree, entries) = (Self::new(path, listing.stream_bytes()), listing.entries());
+            let (tree, entries) = (Self::new(path, listing.stream_bytes(), read_back), listing.entries());
+            for (index, entry) in entries.iter().enumerate().filter(|(_, entry)| is_file(entry)) {
+                tree.read_back.guard().add_file(index, || fs::symlink_metadata(path.join(entry.staged_path())));
+            }
             let dirty_flags = entries.iter().map(|_| AtomicBool::new(true)).collect();
             let creation_flags = entries.iter().map(|_| Mutex::new(true)).collect();
             tree.created.get_or_init(|| CreatedEntries { listing, dirty_flags, creation_flags });
@@ -67,12 +76,14 @@ impl StagedTree {
         })
     }
 
-    fn new(path: &Path, size_bytes: u64) -> Self {
-        let root = LazyFile::new(path, OFlags::RDONLY | OFlags::DIRECTORY);
-        let open_files = reelswarm_sys::fills_holes(path).then(Mutex::default);
+    fn new(path: &Path, size_bytes: u64, read_back: Arc<ReadBack>) -> Self {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let root = LazyFile::new(path, move |path| Ok(rustix::fs::open(path, flags, Mode::empty())?.into()));
+        let open_files = (read_back.guard().is_intact() || reelswarm_sys::fills_holes(path)).then(Mutex::default);
         Self {
             root,
             open_files,
+            read_back,
             size_bytes,
             block_usage: BlockUsage::default(),
             stream_prefix: Mutex::default(),
@@ -113,10 +124,7 @@ impl StagedTree {
         for segment in created.listing.split_range(offset, bytes.len()) {
             self.ensure_created(created, segment.entry_index)?;
             let entry = &created.listing.entries()[segment.entry_index];
-            let file =
-                self.open_entry(entry, OFlags::WRONLY, Mode::empty()).add_context("write", entry.relative_path())?;
-            reelswarm_sys::write_at(&file, segment.file_offset, &bytes[segment.buffer_range])
-                .and_then(|()| self.release_descriptor(segment.entry_index, file))
+            self.write_segment(segment.entry_index, entry, segment.file_offset, &bytes[segment.buffer_range])
                 .add_context("write", entry.relative_path())?;
             created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
             if segment.file_offset == 0 {
@@ -126,15 +134,37 @@ impl StagedTree {
         Ok(WriteOutcome::Written)
     }
 
-    fn release_descriptor(&self, entry_index: usize, file: File) -> io::Result<()> {
-        let Some(mut open_files) = self.open_files.as_ref().map(Mutex::lock) else {
-            return reelswarm_sys::close_file(file);
+    fn write_segment(&self, entry_index: usize, entry: &Entry, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let find_file = |open_files: &Mutex<OpenFiles>| {
+            open_files.lock().iter().find(|(other, _)| *other == entry_index).map(|(_, file)| file.clone())
         };
+        let guard = self.read_back.guard();
+        let file = match self.open_files.as_ref().and_then(find_file) {
+            Some(file) => file,
+            None => guard.open_for_writing(entry_index, self.root.get_file()?, entry.staged_path())?.into(),
+        };
+        guard.run_write(entry_index, &file, || reelswarm_sys::write_at(&file, offset, bytes))?;
+        let Some(mut open_files) = self.open_files.as_ref().map(Mutex::lock) else { return release_file(file) };
         // Such a volume is local, and reports its errors to the sync.
         open_files.retain(|(other, _)| *other != entry_index);
         open_files.push_front((entry_index, file));
-        open_files.truncate(MAX_OPEN_FILE_COUNT);
+        let oldest_file = (open_files.len() > MAX_OPEN_FILE_COUNT).then(|| open_files.pop_back());
+        drop((open_files, oldest_file));
         Ok(())
+    }
+
+    /// Makes the files writable that were created for a guard, by this handle or an earlier one. Must follow the last write.
+    pub fn restore_modes(&self) -> Result<()> {
+        self.require_listing()?.entries().iter().filter(|entry| is_file(entry)).try_for_each(|entry| {
+            let restore_mode = || {
+                let path = self.root.path().join(entry.staged_path());
+                let mode = find_unrestricted_mode(fs::symlink_metadata(&path)?.mode());
+                mode.map_or(Ok(()), |mode| fs::set_permissions(&path, Permissions::from_mode(mode)))
+            };
+            reelswarm_sys::allow_unsupported(restore_mode())
+                .map(drop)
+                .add_context("set the mode of", entry.relative_path())
+        })
     }
 
     /// Evicts `range` of the packed stream from the page cache.
@@ -239,8 +269,8 @@ impl StagedTree {
         let staging_directory = self.root.path().parent().expect("a tree is inside its staging directory");
         self.block_usage.reserve_blocks(staging_directory, listing.entries())?;
         let (entries, is_directory) = (listing.entries(), |entry: &Entry| entry.kind == EntryKind::Directory);
-        for entry in entries[1..].iter().filter(|entry| is_directory(entry)) {
-            self.create_entry(entry, entries)?;
+        for (entry_index, entry) in entries.iter().enumerate().skip(1).filter(|(_, entry)| is_directory(entry)) {
+            self.create_entry(entry_index, entry, entries)?;
         }
         let dirty_flags = entries.iter().map(|_| AtomicBool::new(false)).collect();
         let creation_flags = entries.iter().map(is_directory).map(Mutex::new).collect();
@@ -255,21 +285,23 @@ impl StagedTree {
     fn ensure_created(&self, created: &CreatedEntries, entry_index: usize) -> Result<()> {
         let (entries, mut is_created) = (created.listing.entries(), created.creation_flags[entry_index].lock());
         if !*is_created {
-            self.create_entry(&entries[entry_index], entries)?;
+            self.create_entry(entry_index, &entries[entry_index], entries)?;
             *is_created = true;
         }
         Ok(())
     }
 
-    pub(super) fn create_entry(&self, entry: &Entry, entries: &[Entry]) -> Result<()> {
+    pub(super) fn create_entry(&self, entry_index: usize, entry: &Entry, entries: &[Entry]) -> Result<()> {
         let path = entry.relative_path();
         let root = self.root.get_file().add_context("create", path)?;
         let result = match &entry.kind {
             EntryKind::Directory => rustix::fs::mkdirat(root, path, Mode::from_raw_mode(0o777)).map_err(Into::into),
             EntryKind::Symlink { target } => rustix::fs::symlinkat(&target[..], root, path).map_err(Into::into),
             EntryKind::File { is_executable, .. } => {
-                let mode = Mode::from_raw_mode(if *is_executable { 0o777 } else { 0o666 });
-                self.open_entry(entry, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode).map(drop)
+                let guard = self.read_back.guard();
+                let mode = Mode::from_raw_mode(guard.restrict_mode(if *is_executable { 0o777 } else { 0o666 }) as _);
+                let result = self.open_entry(entry, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode);
+                result.map(|file| guard.add_file(entry_index, || file.metadata()))
             }
         };
         // The volume decides which names are equal, so the other name is found by inode and not by case folding.
@@ -298,6 +330,10 @@ impl StagedTree {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         Ok(rustix::fs::openat(self.root.get_file()?, entry.staged_path(), flags, mode)?.into())
     }
+}
+
+fn is_file(entry: &Entry) -> bool {
+    matches!(entry.kind, EntryKind::File { .. })
 }
 
 /// Returns the length of the content that `entry` has below `root`, unless it is missing, of another kind or too long.

@@ -1,54 +1,92 @@
 //! Establishes that the volume holds a staged output: its names, kinds, sizes and bytes.
 //!
 //! A successful write proves none of them. A server may drop it, a name may denote an alternate data stream, and another
-//! program may change or replace the staging. The ctime cannot show such a change while the fetch itself is writing.
+//! program may change or replace the staging.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use super::{Content, StagedOutput, measure_item};
 use crate::attributes::FileMetadata;
-use crate::buffer::PooledBuffer;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
-use crate::file_io::{bypass_page_cache, open_for_reading};
+use crate::file_io::open_for_reading;
 use crate::listing::{EntryKind, PackedListing};
 use crate::name_rules::{describe_unlisted_name, fold_name};
+use crate::read_back::{Location, ProgressCheck};
 use crate::system_names::is_system_path;
 
-const MAX_FOLIO_BYTES: u64 = 2 << 20;
-
 impl StagedOutput {
-    /// Syncs the complete content, and reads the `chunks` of its stream from the volume. `is_expected` gets the index of
-    /// each chunk and its bytes, or `None` if the volume lacks some. Reads nothing if no item has changed since a call
-    /// that succeeded. No write is in progress.
+    /// Lets `chunk` of the stream be read back before the end. Follows its write, or its check after a restart.
+    pub(crate) fn queue_read(&self, chunk: Range<u64>) {
+        self.read_back.record_write(chunk);
+    }
+
+    /// Whether a sync would let [`Self::read_behind_writes`] read more.
+    pub(crate) fn has_unsynced_chunks(&self) -> bool {
+        self.read_back.needs_sync()
+    }
+
+    /// Reads the queued chunks that are synced and due, while `is_open` holds.
+    pub(crate) fn read_behind_writes(
+        &self,
+        is_open: impl Fn() -> bool + Sync,
+        is_expected: impl Fn(Range<u64>, &[u8]) -> bool + Sync,
+    ) {
+        if let Ok(location) = self.locate_content(&self.content_path()) {
+            self.read_back.read_behind_writes(location, is_open, is_expected);
+        }
+    }
+
+    /// Syncs the complete content, and reads those `chunks` of its stream from the volume that have no valid earlier read.
+    /// `is_expected` gets each of them with its bytes, or `None` if the volume lacks some. No write is in progress.
     pub(crate) fn read_back(
         &self,
         chunks: impl Iterator<Item = Range<u64>>,
-        mut is_expected: impl FnMut(usize, Option<&[u8]>) -> Result<bool>,
+        should_continue: impl ProgressCheck,
+        is_expected: impl Fn(Range<u64>, Option<&[u8]>) -> bool + Sync,
     ) -> Result<()> {
-        let verified_stamp = *self.verified_stamp.lock();
-        if verified_stamp.is_some() && verified_stamp == Some(self.check_items()?) {
-            return Ok(());
+        let final_stamp = *self.final_stamp.lock();
+        let is_unchanged = final_stamp.is_some() && final_stamp == Some(self.check_items()?);
+        if !is_unchanged {
+            if let Content::Tree(tree) = &self.content {
+                tree.create_missing_entries()?;
+            }
+            self.sync()?;
+            let stamp = self.check_items()?;
+            *self.final_stamp.lock() = Some(stamp);
         }
-        if let Content::Tree(tree) = &self.content {
-            tree.create_missing_entries()?;
+        let path = self.content_path();
+        let location = self.locate_content(&path)?;
+        self.read_back.start_final_pass(location, chunks, is_unchanged);
+        let is_intact = self.read_back.continue_final_pass(location, should_continue, |chunk, bytes| match bytes {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(is_expected(chunk, None)),
+            bytes => Ok(is_expected(chunk, Some(bytes.add_context("read back", &self.path)?))),
+        })?;
+        if self.read_back.has_due_chunks() {
+            return Err(self.describe_loss());
         }
-        self.sync()?;
-        let (stamp, mut open_file, mut is_intact) = (self.check_items()?, None, true);
-        for (index, chunk) in chunks.enumerate() {
-            let mut buffer = PooledBuffer::new((chunk.end - chunk.start) as usize);
-            let bytes = match self.read_uncached(&mut open_file, chunk.start, &mut buffer) {
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
-                result => result.map(|()| Some(&buffer[..])).add_context("read back", &self.path)?,
-            };
-            is_intact &= is_expected(index, bytes)?;
-        }
-        *self.verified_stamp.lock() = is_intact.then_some(stamp);
         is_intact.then_some(()).ok_or_else(|| StoreError::ReadBackMismatch { path: self.path.clone() })
+    }
+
+    pub(crate) fn count_verified_bytes(&self) -> u64 {
+        self.read_back.count_verified_bytes()
+    }
+
+    /// Makes the next [`Self::read_back`] read every chunk.
+    pub(crate) fn discard_reads(&self) {
+        *self.final_stamp.lock() = None;
+        self.read_back.guard().invalidate();
+    }
+
+    fn locate_content<'a>(&'a self, path: &'a Path) -> Result<Location<'a>> {
+        match &self.content {
+            Content::File(_) => Ok(Location::File { path, start_offset: 0 }),
+            Content::Tree(tree) => Ok(Location::Tree { root: path, listing: tree.require_listing()? }),
+        }
     }
 
     /// As [`Self::finish`], after `verify_content` has called [`Self::read_back`]. Fails if the content is replaced meanwhile.
@@ -97,32 +135,6 @@ impl StagedOutput {
             }
         }
         check_tree_names(&root, listing).map(|()| hasher.finalize())
-    }
-
-    /// `open_file` keeps the last file and its entry index between calls, so that the kernel reads ahead.
-    fn read_uncached(&self, open_file: &mut Option<(usize, File)>, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let mut read_file = |entry_index: usize, path: &Path, offset: u64, buffer: &mut [u8]| -> io::Result<()> {
-            let file = match open_file.take() {
-                Some((index, file)) if index == entry_index => file,
-                _ => open_for_reading(path).inspect(bypass_page_cache)?,
-            };
-            file.read_exact_at(buffer, offset)?;
-            if self.cache_window.is_some() {
-                // A folio is evicted only by a range that covers all of it.
-                let range = offset - offset % MAX_FOLIO_BYTES..offset + buffer.len() as u64;
-                reelswarm_sys::advise_cache(&file, range, reelswarm_sys::CacheAdvice::Evict);
-            }
-            *open_file = Some((entry_index, file));
-            Ok(())
-        };
-        let root = self.content_path();
-        let Some(listing) = self.get_listing() else { return read_file(0, &root, offset, buffer) };
-        let listing_part = listing.get_encoded_part(offset, buffer.len());
-        buffer[..listing_part.len()].copy_from_slice(listing_part);
-        listing.split_range(offset, buffer.len()).try_for_each(|segment| {
-            let path = root.join(listing.entries()[segment.entry_index].staged_path());
-            read_file(segment.entry_index, &path, segment.file_offset, &mut buffer[segment.buffer_range])
-        })
     }
 
     fn require_item<T>(&self, result: io::Result<T>) -> Result<T> {

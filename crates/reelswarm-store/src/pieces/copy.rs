@@ -4,12 +4,15 @@
 //! fsync fails, because the kernel may then serve data that is not on disk, or when its file is deleted or truncated.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use reelswarm_crypto::{Digest, FileId, PieceLayout, RangeDecryptor, SignedHash, hash_piece};
+use reelswarm_crypto::{Digest, FileId, PieceLayout, RangeDecryptor, SignedHash, hash_piece, hash_split_piece};
 
 use super::format::{self, PieceMetadata, Record};
 use super::state::{CopyState, ReplayedLog};
@@ -17,6 +20,14 @@ use crate::buffer::PooledBuffer;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::sync_directory;
+use crate::plaintext::get_piece_range;
+use crate::read_back::{Location, ReadBack, WriteGuard};
+
+pub(super) const COPY_MODE: u32 = 0o600;
+/// The mode of a new copy until its commit. The execute bit tells it from a copy that a user has made read-only.
+pub(super) const GUARDED_COPY_MODE: u32 = 0o500;
+/// A first verification that starts later than this after the commit reads every piece.
+const MAX_VERIFICATION_DELAY: Duration = Duration::from_mins(10);
 
 /// Dropping the last handle discards the progress made after the last [`Self::checkpoint`].
 pub struct StoredCopy {
@@ -35,12 +46,21 @@ pub struct StoredCopy {
     writer: BulkWriter,
     /// The end offset of the last marker. Its lock serializes log appends, and is acquired before `state`.
     log_end: Mutex<u64>,
+    read_back: Arc<ReadBack>,
+    /// The time of the first commit, until the first verification.
+    unverified_since: Mutex<Option<Instant>>,
 }
 
 impl StoredCopy {
     /// Replays the log of `file` and removes a torn record after its last marker. A damaged log is kept
     /// until a repair has pieces to record: the error may be transient, and this copy the last one.
-    pub(super) fn load(file: File, path: PathBuf, file_id: FileId, layout: PieceLayout) -> Result<Self> {
+    pub(super) fn load(
+        file: File,
+        path: PathBuf,
+        file_id: FileId,
+        layout: PieceLayout,
+        guard: WriteGuard,
+    ) -> Result<Self> {
         let ReplayedLog { state, log_end, has_read_error, has_unmarked_pieces } =
             CopyState::replay_log(&file, file_id, layout);
         let metadata = file.metadata().add_context("inspect", &path)?;
@@ -53,7 +73,11 @@ impl StoredCopy {
             // Without the sync, power loss could bring back an old marker behind new, unsynced records.
             file.set_len(log_end).and_then(|()| reelswarm_sys::sync_file(&file)).add_context("resize", &path)?;
         }
+        guard.add_file(0, || file.metadata());
+        guard.watch_file(0, &file, &path);
         Ok(Self {
+            read_back: ReadBack::new(layout.size_bytes(), guard).into(),
+            unverified_since: Mutex::new(None),
             file_id,
             has_costly_sync: reelswarm_sys::fills_holes(&path),
             layout,
@@ -133,11 +157,13 @@ impl StoredCopy {
             return Ok(());
         }
         state.writing_pieces.insert(piece_index);
-        let result = MutexGuard::unlocked(&mut state, || self.writer.write_at(&self.file, offset, data));
+        let result =
+            MutexGuard::unlocked(&mut state, || self.run_write(|| self.writer.write_at(&self.file, offset, data)));
         state.writing_pieces.remove(&piece_index);
         self.write_finished.notify_all();
         result.add_context("write", &self.path)?;
         state.set_piece(piece_index, Some(PieceMetadata { tag: tag.into(), signed_hash }));
+        self.read_back.record_write(get_piece_range(self.layout, piece_index));
         Ok(())
     }
 
@@ -147,7 +173,7 @@ impl StoredCopy {
     pub fn read_piece(&self, piece_index: u32) -> Result<(PooledBuffer, SignedHash)> {
         let file_id = self.file_id;
         let corrupt_piece = StoreError::CorruptPiece { file_id, piece_index };
-        match self.check_file(format::get_log_offset(self.layout)) {
+        match self.check_data_file() {
             Err(StoreError::CopyLost { .. }) => return Err(corrupt_piece),
             result => result?,
         }
@@ -178,7 +204,7 @@ impl StoredCopy {
     }
 
     /// Drops `range` of the file's content from the page cache.
-    pub(crate) fn evict_range(&self, range: std::ops::Range<u64>) {
+    pub(crate) fn evict_range(&self, range: Range<u64>) {
         let start = format::get_piece_offset(self.layout, 0);
         if reelswarm_sys::should_evict(&self.path, self.layout.size_bytes()) {
             reelswarm_sys::advise_cache(
@@ -221,19 +247,52 @@ impl StoredCopy {
         result
     }
 
-    /// Makes the next reads of the synced pieces come from the drive instead of the page cache.
-    pub fn evict_cached_pages(&self) -> Result<()> {
-        // Through a read-only descriptor, no system can change the file's ctime.
-        File::open(&self.path)
-            .and_then(|file| reelswarm_sys::evict_cached_pages(&file))
-            .add_context("evict the cache of", &self.path)
+    /// Reads the pieces back that are synced and due, so that the first verification can omit them.
+    pub fn read_behind_writes(&self) {
+        let is_expected = |chunk: Range<u64>, data: &[u8]| self.has_expected_data(chunk.start, data);
+        self.read_back.read_behind_writes(self.locate_data(), || self.is_valid(), is_expected);
     }
 
-    /// Reads the header and the log again, to detect damage to metadata that this handle has cached.
-    /// A scrub is this call and [`Self::read_piece`] for each piece.
-    pub fn verify_metadata(&self) -> Result<()> {
+    /// Returns the reads behind the writes, to the first verification of a new copy.
+    pub(super) fn take_read_back(&self) -> Option<Arc<ReadBack>> {
+        let commit_time = self.unverified_since.lock().take()?;
+        (commit_time.elapsed() < MAX_VERIFICATION_DELAY).then(|| self.read_back.clone())
+    }
+
+    pub(super) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(super) fn locate_data(&self) -> Location<'_> {
+        Location::File { path: &self.path, start_offset: format::get_piece_offset(self.layout, 0) }
+    }
+
+    /// Whether `data` is the present piece at `offset` of the content, without its tag.
+    pub(super) fn has_expected_data(&self, offset: u64, data: &[u8]) -> bool {
+        let metadata = self.state.lock().get_piece((offset / self.layout.piece_bytes() as u64) as u32).copied();
+        metadata.is_some_and(|metadata| hash_split_piece(data, &metadata.tag) == metadata.signed_hash.hash)
+    }
+
+    /// The drive lacks the piece at `range` of the content.
+    pub(super) fn discard_unreadable_piece(&self, range: Range<u64>) {
+        // The page cache may still have the piece, and `restore_pieces` would then accept it without a new write.
+        let start = format::get_piece_offset(self.layout, 0);
+        self.evict_cached_range(start + range.start..start + range.end);
+        self.discard_piece((range.start / self.layout.piece_bytes() as u64) as u32);
+    }
+
+    /// A failure says nothing about the copy.
+    fn evict_cached_range(&self, range: Range<u64>) {
+        // Through a read-only descriptor, no system can change the file's ctime.
+        let _ = File::open(&self.path).and_then(|file| reelswarm_sys::evict_cached_range(&file, range));
+    }
+
+    /// Reads the header and the log from the drive, to detect damage to metadata that this handle has cached.
+    pub(super) fn verify_metadata(&self) -> Result<()> {
         let log_end = self.log_end.lock();
         self.check_file(*log_end)?;
+        self.evict_cached_range(0..1);
+        self.evict_cached_range(format::get_log_offset(self.layout)..*log_end);
         let replayed_end = CopyState::replay_log(&self.file, self.file_id, self.layout).log_end;
         if replayed_end != *log_end || format::read_header(&self.file, self.file_id, &self.path)? != Some(self.layout) {
             self.mark_invalid();
@@ -262,6 +321,10 @@ impl StoredCopy {
         if self.is_valid() { Ok(()) } else { Err(StoreError::CopyLost { file_id: self.file_id }) }
     }
 
+    pub(super) fn check_data_file(&self) -> Result<()> {
+        self.check_file(format::get_log_offset(self.layout))
+    }
+
     /// Inspects the path, not the descriptor: a descriptor still reads a file that was unlinked or moved away.
     pub(super) fn check_file(&self, min_file_bytes: u64) -> Result<()> {
         let metadata = allow_missing(fs::metadata(&self.path)).add_context("inspect", &self.path)?;
@@ -275,7 +338,7 @@ impl StoredCopy {
     /// waits for a running checkpoint, which checks the log length itself.
     pub(super) fn is_file_intact(&self) -> bool {
         let Some(log_end) = self.log_end.try_lock() else {
-            return self.check_file(format::get_log_offset(self.layout)).is_ok();
+            return self.check_data_file().is_ok();
         };
         self.check_file(*log_end).is_ok()
             && !(self.has_damaged_log()
@@ -322,6 +385,10 @@ impl StoredCopy {
             }
             (records, state.dirty_pieces.len())
         };
+        if manifest_root.is_some() && has_guarded_mode(&self.file) {
+            let result = self.read_back.guard().end_protection(0, &self.file, COPY_MODE);
+            reelswarm_sys::allow_unsupported(result).add_context("set the mode of", &self.path)?;
+        }
         let marker = if manifest_root.is_some() { Record::CommitMarker } else { Record::CheckpointMarker };
         // The truncation keeps a later handle from reading a marker that is only in the page cache.
         *log_end = self.append_transaction(*log_end, &records, &marker).inspect_err(|_| {
@@ -332,6 +399,9 @@ impl StoredCopy {
         self.check_file(*log_end)?;
 
         let mut state = self.state.lock();
+        if manifest_root.is_some() && !state.was_ever_committed {
+            *self.unverified_since.lock() = Some(Instant::now());
+        }
         state.apply_marker(&marker, change_count);
         // Every piece was present above, so a piece that is dirty now was found corrupt during the sync.
         if let (Some(_), Some(&piece_index)) = (manifest_root, state.dirty_pieces.first()) {
@@ -373,15 +443,24 @@ impl StoredCopy {
 
     fn append_record(&self, offset: u64, record: &Record) -> Result<u64> {
         let frame = format::encode_record(self.file_id, offset, record);
-        reelswarm_sys::write_at(&self.file, offset, &frame).add_context("write", &self.path)?;
+        self.run_write(|| reelswarm_sys::write_at(&self.file, offset, &frame)).add_context("write", &self.path)?;
         Ok(offset + frame.len() as u64)
     }
 
+    fn run_write<T>(&self, write: impl FnOnce() -> T) -> T {
+        self.read_back.guard().run_write(0, &self.file, write)
+    }
+
     fn sync_file(&self) -> Result<()> {
-        reelswarm_sys::sync_file(&self.file).inspect_err(|_| self.mark_invalid()).add_context("sync", &self.path)
+        let result = self.read_back.run_sync(|| reelswarm_sys::sync_file(&self.file));
+        result.inspect_err(|_| self.mark_invalid()).add_context("sync", &self.path)
     }
 
     fn build_mismatch(&self, reason: String) -> StoreError {
         StoreError::CopyMismatch { file_id: self.file_id, reason }
     }
+}
+
+pub(super) fn has_guarded_mode(file: &File) -> bool {
+    file.metadata().is_ok_and(|metadata| metadata.mode() & 0o777 == GUARDED_COPY_MODE)
 }

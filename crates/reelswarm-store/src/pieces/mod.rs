@@ -9,11 +9,12 @@ mod tests;
 mod usage;
 #[cfg(test)]
 mod vector_tests;
+mod verification;
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -24,13 +25,16 @@ use reelswarm_crypto::{DeviceId, FileId, MIN_PIECE_BYTES, PieceLayout};
 use rustix::io::Errno;
 
 pub use self::copy::StoredCopy;
+use self::copy::{COPY_MODE, GUARDED_COPY_MODE, has_guarded_mode};
 use self::location::{StoreLocation, read_device_number};
 use self::state::CopyState;
 use self::usage::Allocations;
 pub use self::usage::{OutputAllocation, VolumeUsage};
+pub use self::verification::CopyVerification;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::{open_private_file, sync_directory};
 use crate::output::{self, StagedOutput};
+use crate::read_back::{DescriptorUse, ProgressTable, WriteGuard};
 
 const COPY_SUFFIX: &str = ".copy";
 /// Loading a copy holds the lock of its shard, so it delays the lookup of only 1 in 64 other copies.
@@ -56,6 +60,7 @@ pub struct PieceStore {
     allocations: Mutex<Allocations>,
     /// The other volumes that have had outputs, by device number. A hanging one blocks only its own outputs.
     output_allocations: Mutex<HashMap<u64, Arc<Mutex<Allocations>>>>,
+    read_backs: ProgressTable,
 }
 
 /// What the header and the last record of a stored copy say.
@@ -96,6 +101,7 @@ impl PieceStore {
             shards: std::array::from_fn(|_| Mutex::default()),
             allocations: Mutex::default(),
             output_allocations: Mutex::default(),
+            read_backs: ProgressTable::default(),
         };
         // A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
         for file_id in store.list_file_ids()? {
@@ -111,6 +117,11 @@ impl PieceStore {
 
     pub fn directory(&self) -> &Path {
         &self.directory
+    }
+
+    /// The outputs and new copies of this device that are in their final read-back.
+    pub fn read_backs(&self) -> &ProgressTable {
+        &self.read_backs
     }
 
     /// Whether the store was deleted or renamed, as opposed to unplugged.
@@ -134,7 +145,7 @@ impl PieceStore {
         // An existing file has a damaged header. Writing it again recovers the pieces that its log lists.
         let path = self.get_copy_path(file_id);
         let file = open_private_file(&path, true).add_context("create", &path)?;
-        let mut header = format::encode_header(file_id, layout);
+        let (mut header, mut guard) = (format::encode_header(file_id, layout), WriteGuard::new_void());
         if file.metadata().add_context("inspect", &path)?.len() > 0 {
             // A write of less than a page would first read the block, which may be unreadable.
             header.resize(MIN_PIECE_BYTES, 0);
@@ -142,10 +153,15 @@ impl PieceStore {
             reelswarm_sys::allocate_file(&file, format::get_log_offset(layout))
                 .inspect_err(|_| drop(fs::remove_file(&path)))
                 .add_context("allocate", &path)?;
+            guard = WriteGuard::new(&path, layout.size_bytes(), DescriptorUse::Permanent);
+            if guard.is_intact() {
+                // The guard notices a failure.
+                let _ = file.set_permissions(Permissions::from_mode(GUARDED_COPY_MODE));
+            }
         }
         drop(allocations);
         reelswarm_sys::write_at(&file, 0, &header).add_context("write", &path)?;
-        Ok(self.register_copy(&mut shard, StoredCopy::load(file, path, file_id, layout)?))
+        Ok(self.register_copy(&mut shard, StoredCopy::load(file, path, file_id, layout, guard)?))
     }
 
     /// Returns the same handle while one is alive and valid. A copy holds one descriptor until its last handle drops.
@@ -302,9 +318,13 @@ impl PieceStore {
             }
             copy.revoke_handle();
         }
-        let Some((file, path)) = self.open_copy_file(file_id)? else { return Ok(None) };
+        let Some((mut file, path)) = self.open_copy_file(file_id)? else { return Ok(None) };
+        // The handle that created the copy has ended before its commit.
+        if has_guarded_mode(&file) && file.set_permissions(Permissions::from_mode(COPY_MODE)).is_ok() {
+            file = open_private_file(&path, false).add_context("open", &path)?;
+        }
         let Some(layout) = format::read_header(&file, file_id, &path)? else { return Ok(None) };
-        Ok(Some(self.register_copy(shard, StoredCopy::load(file, path, file_id, layout)?)))
+        Ok(Some(self.register_copy(shard, StoredCopy::load(file, path, file_id, layout, WriteGuard::new_void())?)))
     }
 
     fn register_copy(&self, shard: &mut OpenCopies, copy: StoredCopy) -> Arc<StoredCopy> {
@@ -335,8 +355,12 @@ impl PieceStore {
         let result = open_private_file(&path, false).or_else(|error| match error.kind() {
             io::ErrorKind::ReadOnlyFilesystem => File::open(&path),
             io::ErrorKind::PermissionDenied => {
-                self.denied_ids.lock().insert(file_id);
-                File::open(&path)
+                let result = File::open(&path);
+                let is_own_guard = |file: &File| has_guarded_mode(file) && is_own_file(file);
+                if !result.as_ref().is_ok_and(is_own_guard) {
+                    self.denied_ids.lock().insert(file_id);
+                }
+                result
             }
             _ => Err(error),
         });
@@ -365,6 +389,10 @@ impl PieceStore {
     fn lock_shard(&self, file_id: FileId) -> MutexGuard<'_, OpenCopies> {
         self.shards[usize::from(file_id.as_bytes()[0]) % SHARD_COUNT].lock()
     }
+}
+
+fn is_own_file(file: &File) -> bool {
+    file.metadata().is_ok_and(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())
 }
 
 /// Whether `error`, from opening a file, concerns that file and not the resources of this process.

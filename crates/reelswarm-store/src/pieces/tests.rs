@@ -398,7 +398,8 @@ fn unreadable_log_is_damage_and_is_not_truncated() {
     // Every read of this descriptor fails.
     let file = File::options().write(true).open(&fixture.copy_path).unwrap();
     assert!(format::read_header(&file, FILE_ID, &fixture.copy_path).unwrap().is_none());
-    let copy = StoredCopy::load(file, fixture.copy_path.clone(), FILE_ID, fixture.layout).unwrap();
+    let copy =
+        StoredCopy::load(file, fixture.copy_path.clone(), FILE_ID, fixture.layout, WriteGuard::new_void()).unwrap();
     assert!(!copy.is_committed() && copy.read_piece(0).is_err_and(|error| error.is_damage()));
     assert_eq!(fixture.verify_copy(), (3, true));
 }

@@ -38,7 +38,7 @@ pub(crate) fn read_content(
     })
 }
 
-pub(super) fn get_piece_range(layout: PieceLayout, index: u32) -> Range<u64> {
+pub(crate) fn get_piece_range(layout: PieceLayout, index: u32) -> Range<u64> {
     layout.plaintext_offset(index)..layout.plaintext_offset(index) + layout.plaintext_len(index) as u64
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -25,6 +26,7 @@ use crate::file_io::{open_for_reading, open_private_file, replace_file};
 use crate::listing::PackedListing;
 use crate::output::{DEFERRED_NAME, StagedOutput};
 use crate::pieces::OutputAllocation;
+use crate::read_back::ProgressCheck;
 
 pub struct PlaintextCopy {
     file_id: FileId,
@@ -89,10 +91,18 @@ impl Content {
 #[derive(Default)]
 struct PieceTable {
     signed_hashes: Vec<Option<SignedHash>>,
-    /// Set for the pieces of a staged output that this handle has written or read back.
+    /// Whether this handle has written each piece of a staged output, or has checked it. Empty after the publication.
+    checked_flags: Vec<bool>,
+    /// The hash of each piece of a staged output as it was last read back. The plaintext is hashed nowhere else.
     subtree_hashes: Vec<Option<SubtreeHash>>,
     unrecorded_pieces: Vec<(u32, SignedHash)>,
     writing_indexes: HashSet<u32>,
+}
+
+impl PieceTable {
+    fn discard_piece(&mut self, index: usize) {
+        (self.signed_hashes[index], self.checked_flags[index], self.subtree_hashes[index]) = (None, false, None);
+    }
 }
 
 impl PlaintextCopy {
@@ -122,6 +132,7 @@ impl PlaintextCopy {
             is_invalid: AtomicBool::new(false),
             pieces: Mutex::new(PieceTable {
                 signed_hashes,
+                checked_flags: vec![false; subtree_count],
                 subtree_hashes: vec![None; subtree_count],
                 ..PieceTable::default()
             }),
@@ -160,7 +171,7 @@ impl PlaintextCopy {
     }
 
     /// Returns `None` once the output is published.
-    fn get_staged_output(&self) -> Option<Arc<StagedOutput>> {
+    pub(crate) fn get_staged_output(&self) -> Option<Arc<StagedOutput>> {
         let Content::Staged(output) = &self.backing.read().content else { return None };
         Some(output.clone())
     }
@@ -242,11 +253,11 @@ impl PlaintextCopy {
 
     fn write_plaintext(&self, output: &StagedOutput, index: u32, ciphertext: &[u8], hash: SignedHash) -> Result<()> {
         let plaintext = self.open_piece(index, ciphertext)?;
-        let subtree_hash = hash_plaintext_piece(self.layout, index, &plaintext);
         output.write_at(self.layout.plaintext_offset(index), &plaintext)?;
+        output.queue_read(get_piece_range(self.layout, index));
         let mut pieces = self.pieces.lock();
         pieces.signed_hashes[index as usize] = Some(hash);
-        pieces.subtree_hashes[index as usize] = Some(subtree_hash);
+        pieces.checked_flags[index as usize] = true;
         pieces.unrecorded_pieces.push((index, hash));
         Ok(())
     }
@@ -265,12 +276,12 @@ impl PlaintextCopy {
         let (backing, file_id) = (self.backing.read(), self.file_id);
         self.check_valid()?;
         let corrupt_piece = StoreError::CorruptPiece { file_id, piece_index: index };
-        let (signed_hash, needs_subtree) = {
+        let (signed_hash, is_unchecked) = {
             let pieces = self.pieces.lock();
-            (pieces.signed_hashes[index as usize], pieces.subtree_hashes.get(index as usize) == Some(&None))
+            (pieces.signed_hashes[index as usize], pieces.checked_flags.get(index as usize) == Some(&false))
         };
         let signed_hash = signed_hash.ok_or(StoreError::MissingPiece { file_id, piece_index: index })?;
-        if needs_subtree && let Some(result) = self.deferred_pieces.lock().read_piece(index).transpose() {
+        if is_unchecked && let Some(result) = self.deferred_pieces.lock().read_piece(index).transpose() {
             return result.map_err(|_| corrupt_piece);
         }
         let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
@@ -287,16 +298,16 @@ impl PlaintextCopy {
             }
             (result, _) => result,
         };
-        let unhashed_buffer = result.as_ref().ok().filter(|_| needs_subtree);
-        let subtree_hash = unhashed_buffer.map(|buffer| hash_plaintext_piece(self.layout, index, &buffer[..length]));
         let is_lasting = result.as_ref().err().is_none_or(is_lasting_error);
         let Some(piece) = result.ok().and_then(|buffer| self.cipher.reseal_piece(index, buffer, signed_hash.hash))
         else {
             self.discard_piece(&backing, index, is_lasting);
             return Err(corrupt_piece);
         };
-        if subtree_hash.is_some() {
-            self.pieces.lock().subtree_hashes[index as usize] = subtree_hash;
+        if let (true, Content::Staged(output)) = (is_unchecked, &backing.content)
+            && !std::mem::replace(&mut self.pieces.lock().checked_flags[index as usize], true)
+        {
+            output.queue_read(get_piece_range(self.layout, index));
         }
         Ok((piece.into_ciphertext(), signed_hash))
     }
@@ -328,7 +339,7 @@ impl PlaintextCopy {
     }
 
     /// Drops `range` of a single file from the page cache.
-    pub(crate) fn evict_range(&self, range: std::ops::Range<u64>) {
+    pub(crate) fn evict_range(&self, range: Range<u64>) {
         let size_bytes = self.layout.size_bytes();
         let _ = self.backing.read().access_content(true, move |path, _| {
             if reelswarm_sys::should_evict(path, size_bytes) {
@@ -346,9 +357,7 @@ impl PlaintextCopy {
 
     fn discard_piece(&self, backing: &Backing, index: u32, is_lasting: bool) {
         if let Content::Staged(_) = backing.content {
-            let mut pieces = self.pieces.lock();
-            (pieces.signed_hashes[index as usize], pieces.subtree_hashes[index as usize]) = (None, None);
-            return;
+            return self.pieces.lock().discard_piece(index as usize);
         }
         self.is_invalid.store(true, Ordering::Release);
         // A later output of the file may have replaced the record.
@@ -363,13 +372,13 @@ impl PlaintextCopy {
         }
     }
 
-    /// Whether this handle has written the piece to the staged output, or has read it back with [`Self::read_piece`].
+    /// Whether this handle has written the piece to the staged output, or has checked it with [`Self::read_piece`].
     pub fn has_verified_piece(&self, index: u32) -> bool {
-        self.pieces.lock().subtree_hashes.get(index as usize).is_none_or(Option::is_some)
+        self.pieces.lock().checked_flags.get(index as usize) != Some(&false)
     }
 
     pub fn is_published(&self) -> bool {
-        self.pieces.lock().subtree_hashes.is_empty()
+        self.pieces.lock().checked_flags.is_empty()
     }
 
     /// Makes the pieces written so far survive power loss, and leaves no descriptor open on the output's volume.
@@ -405,31 +414,73 @@ impl PlaintextCopy {
         if actual == expected {
             return Ok(());
         }
-        pieces.signed_hashes.fill(None);
-        pieces.subtree_hashes.fill(None);
+        (0..pieces.checked_flags.len()).for_each(|index| pieces.discard_piece(index));
         self.is_invalid.fetch_or(is_directory, Ordering::AcqRel);
         Err(StoreError::ManifestMismatch { expected, actual })
     }
 
-    /// Reads the complete staged output back from its volume, and discards each piece that differs. [`Self::publish`]
-    /// cannot be cancelled, and repeats this read only after a change.
-    pub fn verify_content(&self, is_cancelled: impl Fn() -> bool) -> Result<()> {
+    /// Reads the pieces back that are synced and due, so that [`Self::verify_content`] can omit them.
+    pub fn read_behind_writes(&self) {
+        if let Some(output) = self.get_staged_output() {
+            output.read_behind_writes(|| self.is_valid(), |chunk, plaintext| self.record_read(chunk, plaintext, false));
+        }
+    }
+
+    /// Completes the read-back of the staged output, and checks that its bytes have the digest `expected`. Discards each
+    /// piece that differs. [`Self::publish`] cannot be cancelled, and reads again only after a change.
+    pub fn verify_content(&self, expected: Digest, should_continue: impl ProgressCheck) -> Result<()> {
         self.access_staging(|output| {
             self.write_deferred_pieces(output)?;
-            let chunks = (0..self.layout.piece_count()).map(|index| get_piece_range(self.layout, index));
-            output.read_back(chunks, |index, plaintext| {
-                if is_cancelled() {
-                    return Err(output.describe_loss());
-                }
-                let actual = plaintext.map(|plaintext| hash_plaintext_piece(self.layout, index as u32, plaintext));
-                let mut pieces = self.pieces.lock();
-                let is_expected = actual.is_some() && actual == pieces.subtree_hashes[index];
-                if !is_expected {
-                    (pieces.signed_hashes[index], pieces.subtree_hashes[index]) = (None, None);
-                }
-                Ok(is_expected)
-            })
+            let read_digest = |should_reseal: bool| {
+                let chunks = (0..self.layout.piece_count()).map(|index| get_piece_range(self.layout, index));
+                output.read_back(chunks, &should_continue, |chunk, plaintext| {
+                    let index = self.find_piece(&chunk);
+                    let is_expected = plaintext.is_some_and(|bytes| self.record_read(chunk, bytes, should_reseal));
+                    if !is_expected {
+                        self.pieces.lock().discard_piece(index as usize);
+                    }
+                    is_expected
+                })?;
+                let subtree_hashes: Option<Vec<_>> = self.pieces.lock().subtree_hashes.iter().copied().collect();
+                let subtree_hashes =
+                    subtree_hashes.ok_or_else(|| StoreError::ReadBackMismatch { path: output.path().into() });
+                Ok::<_, StoreError>(combine_subtrees(self.layout, &subtree_hashes?))
+            };
+            if read_digest(false)? == expected {
+                return Ok(());
+            }
+            // Only the signed hashes show which pieces differ. If none does, the sharer has published a wrong digest.
+            output.discard_reads();
+            let actual = read_digest(true)?;
+            (actual == expected).then_some(()).ok_or(StoreError::DigestMismatch { expected, actual })
         })
+    }
+
+    /// Returns how much of the staged output has been read back. Performs no I/O.
+    pub fn count_verified_bytes(&self) -> u64 {
+        self.get_staged_output().map_or(0, |output| output.count_verified_bytes())
+    }
+
+    fn find_piece(&self, chunk: &Range<u64>) -> u32 {
+        (chunk.start / self.layout.piece_bytes() as u64) as u32
+    }
+
+    /// Records the hash of the piece that the volume has at `chunk`. Returns whether it is present and, with
+    /// `should_reseal`, matches its signed hash.
+    fn record_read(&self, chunk: Range<u64>, plaintext: &[u8], should_reseal: bool) -> bool {
+        let index = self.find_piece(&chunk);
+        let subtree_hash = hash_plaintext_piece(self.layout, index, plaintext);
+        let signed_hash = {
+            let mut pieces = self.pieces.lock();
+            pieces.subtree_hashes[index as usize] = Some(subtree_hash);
+            pieces.signed_hashes[index as usize]
+        };
+        let is_authentic = |signed_hash: SignedHash| {
+            let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
+            buffer[..plaintext.len()].copy_from_slice(plaintext);
+            self.cipher.reseal_piece(index, buffer, signed_hash.hash).is_some()
+        };
+        signed_hash.is_some_and(|signed_hash| !should_reseal || is_authentic(signed_hash))
     }
 
     /// Checks the digest and makes the output visible. [`Self::has_verified_piece`] holds for every piece.
@@ -443,25 +494,24 @@ impl PlaintextCopy {
         let output = self.get_staged_output().expect("an output is published once");
         self.check_valid()?;
         self.write_deferred_pieces(&output)?;
-        let subtree_hashes: Option<Vec<_>> = self.pieces.lock().subtree_hashes.iter().copied().collect();
-        let actual = combine_subtrees(self.layout, &subtree_hashes.ok_or_else(|| output.describe_loss())?);
-        if actual != expected {
-            return Err(StoreError::DigestMismatch { expected, actual });
-        }
-        let warnings = output.finish_verified(metadata, || self.verify_content(|| false))?;
+        let check_pieces = || match self.pieces.lock().checked_flags.contains(&false) {
+            true => Err(output.describe_loss()),
+            false => Ok(()),
+        };
+        check_pieces()?;
+        let warnings = output.finish_verified(metadata, || self.verify_content(expected, |_| true))?;
         inspect_staging()?;
         let mut backing = self.backing.write();
         // An upload may have found a changed piece since the read-back.
-        if self.pieces.lock().subtree_hashes.contains(&None) {
-            return Err(output.describe_loss());
-        }
+        check_pieces()?;
         let listing = output.get_listing().cloned();
         // Once the output is visible, its user may change it.
         let publication = inspect_content(&backing.header.get_content_path(), listing.as_deref());
         let (publication, _) = publication.map_err(|_| output.describe_loss())?;
         output.publish()?;
         (backing.header.publication, backing.content) = (Some(publication), Content::Published(listing));
-        self.pieces.lock().subtree_hashes = Vec::new();
+        let mut pieces = self.pieces.lock();
+        (pieces.checked_flags, pieces.subtree_hashes) = Default::default();
         Ok(warnings)
     }
 

@@ -24,17 +24,18 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareKind, SignedHash};
 use reelswarm_sys::{find_mount_point, is_mounted};
 
-pub(crate) use self::content::read_content;
-use self::content::{get_piece_range, inspect_content};
+use self::content::inspect_content;
+pub(crate) use self::content::{get_piece_range, read_content};
 pub use self::copy::PlaintextCopy;
 use self::copy::{Backing, Content};
 use self::record::{Header, RecordEncoder, RecordReader};
 use self::volume_access::VolumeAccess;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
-use crate::file_io::{create_file, open_private_file, sync_parent_directory};
+use crate::file_io::{create_file, sync_parent_directory};
 use crate::listing::PackedListing;
 use crate::output::{STAGING_PREFIX, StagedOutput, StagingDirectory, resolve_output_path};
 use crate::pieces::{OutputAllocation, PieceStore};
+use crate::read_back::WriteGuard;
 
 const STAGING_EXTENSION: &str = "staging";
 const OUTPUT_EXTENSION: &str = "output";
@@ -68,7 +69,8 @@ impl Staging {
         if self.header.kind == ShareKind::Directory || directory.may_be_linked() {
             return Ok(());
         }
-        open_private_file(&directory.content_path(), false)
+        WriteGuard::new_void()
+            .open_for_writing(0, rustix::fs::CWD, &directory.content_path())
             .and_then(|file| {
                 reelswarm_sys::release_unwritten_blocks(&file).and_then(|()| reelswarm_sys::sync_file(&file))
             })

@@ -262,7 +262,7 @@ fn staging_that_differs_from_its_writes_is_published_only_after_its_repair() {
         assert_error!(copy.publish(fixture.digest, &Default::default(), || Ok(())), ReadBackMismatch);
         assert!(!copy.has_piece(last_index) && copy.has_piece(last_index - 1));
         fixture.write_pieces(&copy, last_index..=last_index);
-        copy.verify_content(|| false).unwrap();
+        copy.verify_content(fixture.digest, |_| true).unwrap();
 
         // A change between the read-back and the publication causes another read.
         flip_last_byte(&path);

@@ -16,6 +16,7 @@ use crate::digests::{SegmentHashes, hash_segment};
 use crate::error::{IoContext, Result, StoreError};
 use crate::output::{StagedOutput, measure_item};
 use crate::plaintext::{PlaintextCopy, read_content};
+use crate::read_back::ProgressCheck;
 
 #[derive(Clone)]
 pub enum ExpectedDigests {
@@ -77,15 +78,21 @@ impl SelectionWriter {
             Ok(())
         })?;
         self.hash_chunk(offsets.start, &bytes);
-        Ok(())
+        self.copy.access_staging(|output| {
+            let segments = self.locate_segments(offsets.start, bytes.len());
+            segments.for_each(|(offset, range)| output.queue_read(offset..offset + range.len() as u64));
+            Ok(())
+        })
     }
 
     /// Successive calls ascend.
     pub fn write_chunk(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.hash_chunk(offset, bytes);
-        let mut segments = self.locate_segments(offset, bytes.len());
         self.copy.access_staging(|output| {
-            segments.try_for_each(|(offset, range)| output.write_at(offset, &bytes[range]).map(drop))?;
+            for (offset, range) in self.locate_segments(offset, bytes.len()) {
+                output.write_at(offset, &bytes[range.clone()])?;
+                output.queue_read(offset..offset + range.len() as u64);
+            }
             // The next chunk may take indefinitely long, and an open descriptor would block an unmount.
             output.close_descriptor().add_context("write", output.path())
         })
@@ -108,10 +115,21 @@ impl SelectionWriter {
         }
     }
 
-    /// Reads the complete staged output back from its volume. [`Self::publish`] cannot be cancelled, and repeats this
-    /// read only after a change.
-    pub fn verify_content(&self, is_cancelled: impl Fn() -> bool) -> Result<()> {
-        self.copy.access_staging(|output| self.read_back(output, is_cancelled))
+    /// Syncs the chunks written so far, unless that lets none be read back before the end.
+    pub fn sync_chunks(&self) -> Result<()> {
+        self.copy.access_staging(|output| if output.has_unsynced_chunks() { output.sync() } else { Ok(()) })
+    }
+
+    /// Reads the chunks back that are synced and due, so that [`Self::verify_content`] can omit them.
+    pub fn read_behind_writes(&self) {
+        if let Some(output) = self.copy.get_staged_output() {
+            output.read_behind_writes(|| self.copy.is_valid(), |segment, bytes| self.has_staged_hash(segment, bytes));
+        }
+    }
+
+    /// Completes the read-back of the staged output. [`Self::publish`] cannot be cancelled, and reads again only after a change.
+    pub fn verify_content(&self, should_continue: impl ProgressCheck) -> Result<()> {
+        self.copy.access_staging(|output| self.read_back(output, should_continue))
     }
 
     /// Verifies the content and makes the output visible. Returns warnings about the metadata that it lacks.
@@ -119,18 +137,22 @@ impl SelectionWriter {
     pub fn publish(&self, inspect_staging: impl FnOnce() -> Result<()>) -> Result<Vec<String>> {
         self.verify_digests()?;
         self.copy.access_staging(|output| {
-            let warnings = output.finish_verified(&FileMetadata::default(), || self.read_back(output, || false))?;
+            let warnings = output.finish_verified(&FileMetadata::default(), || self.read_back(output, |_| true))?;
             inspect_staging()?;
             output.publish().map(|()| warnings)
         })
     }
 
-    fn read_back(&self, output: &StagedOutput, is_cancelled: impl Fn() -> bool) -> Result<()> {
-        let segments = Vec::from_iter(self.staged_hashes.lock().values().cloned());
-        output.read_back(segments.iter().map(|(offsets, _)| offsets.clone()), |index, bytes| match is_cancelled() {
-            true => Err(output.describe_loss()),
-            false => Ok(bytes.map(blake3::hash) == Some(segments[index].1)),
+    fn read_back(&self, output: &StagedOutput, should_continue: impl ProgressCheck) -> Result<()> {
+        let segments = Vec::from_iter(self.staged_hashes.lock().values().map(|(offsets, _)| offsets.clone()));
+        output.read_back(segments.into_iter(), should_continue, |segment, bytes| {
+            bytes.is_some_and(|bytes| self.has_staged_hash(segment, bytes))
         })
+    }
+
+    fn has_staged_hash(&self, segment: Range<u64>, bytes: &[u8]) -> bool {
+        let (start, actual) = (segment.start, (segment, blake3::hash(bytes)));
+        self.staged_hashes.lock().get(&start) == Some(&actual)
     }
 
     /// Returns the selected parts of a chunk: the offset in the selection's stream, and the range in the chunk.

@@ -173,7 +173,8 @@ pub async fn list_transfers(session: &Session) -> CommandResult {
 }
 
 fn describe_progress(transfer: &TransferProgress) -> String {
-    let amount = format!("{} of {}", format_size(transfer.completed_bytes), format_size(transfer.size_bytes));
+    let phase_bytes = transfer.verified_bytes.unwrap_or(transfer.completed_bytes);
+    let amount = format!("{} of {}", format_size(phase_bytes), format_size(transfer.size_bytes));
     match (&transfer.waiting_reason, transfer.bottleneck) {
         (Some(reason), _) if transfer.completed_bytes == 0 => reason.clone(),
         (Some(reason), _) => format!("{amount}; {reason}"),

@@ -37,6 +37,8 @@ impl ProgressDisplay {
     pub fn show_progress(&mut self, progress: Progress) {
         match progress {
             Progress::Transferring { label, completed_bytes, size_bytes } => {
+                // A new phase starts from an earlier position.
+                self.is_transferring &= completed_bytes >= self.bar.position();
                 self.bar.update(|state| {
                     state.set_len(size_bytes);
                     state.set_pos(completed_bytes);

@@ -23,7 +23,7 @@ use super::context::Deadline;
 use super::messages::Change;
 use crate::catalog::FileLookup;
 use crate::error::{ErrorKind, NodeError};
-use crate::transfer::{Phase, TransferProgress};
+use crate::transfer::TransferProgress;
 
 const RESUME_ADVICE: &str = "verified pieces are kept, so run the command again to resume";
 
@@ -38,20 +38,8 @@ impl Services {
         if !matches!(self.control.get_file(file_id), FileLookup::Unknown | FileLookup::Interrupted) {
             return self.transfers.get_progress(file_id);
         }
-        Some(TransferProgress {
-            sealed_bytes: 0,
-            file_id,
-            phase: Phase::Fetching,
-            is_playback: false,
-            size_bytes: 0,
-            completed_bytes: 0,
-            downloaded_bytes: 0,
-            reused_bytes: 0,
-            uploaded_bytes: 0,
-            peer_count: 0,
-            bottleneck: None,
-            waiting_reason: Some("waiting for the file's entry, which has not reached this device".to_owned()),
-        })
+        let waiting_reason = Some("waiting for the file's entry, which has not reached this device".to_owned());
+        Some(TransferProgress { waiting_reason, ..TransferProgress::new(file_id) })
     }
 
     /// Runs `transfer` until `deadline`. The timeout error reports the progress and what the transfer was waiting for.

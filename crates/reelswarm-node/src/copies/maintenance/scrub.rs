@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::{FREE_SPACE_INTERVAL, list_complete_copies, report_unexpected_damage};
 use crate::config::Config;
 use crate::control::Control;
-use crate::copies::integrity::{CopyCondition, verify_copy};
+use crate::copies::integrity::{CopyCondition, VerificationPurpose, verify_copy};
 use crate::copies::views::ScrubReport;
 use crate::data_directory::Record;
 use crate::error::NodeError;
@@ -157,7 +157,7 @@ async fn scrub_copy(
     report: &mut ScrubReport,
 ) -> Result<(), NodeError> {
     let Some(copy) = control.read_replica(|replica| replica.get_local_copy(file_id)) else { return Ok(()) };
-    let condition = verify_copy(control.store(), file_id, bytes_per_second).await?;
+    let condition = verify_copy(control.store(), file_id, VerificationPurpose::Scrub { bytes_per_second }).await?;
     report.checked_file_count += 1;
     report.checked_bytes += copy.size_bytes;
     if condition == CopyCondition::Damaged && report_unexpected_damage(control, file_id) {

@@ -29,6 +29,7 @@ import {
   createViewHeader,
 } from "../widgets.js";
 
+const FETCH_PHASES = ["fetching", "verifying"];
 const FINISHED_JOB_STATES = new Set(["completed", "cancelled"]);
 const FINISHED_SHARE_STATES = new Set(["saved", "retracted"]);
 const RESUMABLE_JOB_STATES = new Set(["paused", "failed", "cancelled"]);
@@ -71,16 +72,16 @@ async function loadRetractions(shownJobs) {
 
 /** Counts the fetches and the pending or failed shares. */
 function countActiveTransfers() {
-  const fetchCount = state.transfers.filter(({ phase }) => phase === "fetching").length;
+  const fetchCount = state.transfers.filter(({ phase }) => FETCH_PHASES.includes(phase)).length;
   return fetchCount + state.shares.filter((share) => !FINISHED_SHARE_STATES.has(share.state)).length;
 }
 
-function findTransfer(fileId, phase) {
-  return state.transfers.find((transfer) => transfer.file_id === fileId && transfer.phase === phase);
+function findTransfer(fileId, phases) {
+  return state.transfers.find((transfer) => transfer.file_id === fileId && phases.includes(transfer.phase));
 }
 
 function renderShare(share) {
-  const transfer = findTransfer(share.file_id, "sealing");
+  const transfer = findTransfer(share.file_id, ["sealing", "verifying"]);
   return createCardRow({
     key: share.file_id,
     title: share.name,
@@ -95,7 +96,7 @@ function renderShare(share) {
 }
 
 function renderJob(job) {
-  const transfer = job.state === "running" && findTransfer(job.file_id, "fetching");
+  const transfer = job.state === "running" && findTransfer(job.file_id, FETCH_PHASES);
   const isUnavailable = RESUMABLE_JOB_STATES.has(job.state) && retractions.get(job.file_id);
   // The daemon reports one transfer for each file, which has the size of only one of its jobs.
   const isOtherSelection = ({ state: jobState, file_id, include }) =>
@@ -160,7 +161,15 @@ function renderTransfer(transfer) {
   });
 }
 
-function renderProgress({ completed_bytes, size_bytes, downloadRate, peer_count, waiting_reason }) {
+function renderVerification({ verified_bytes, size_bytes }) {
+  const summary = `Verifying · ${formatSize(verified_bytes)} of ${formatSize(size_bytes)} read back from the drive`;
+  const bar = createProgressBar(verified_bytes, size_bytes, "Verification");
+  return [bar, createElement("p.muted.progress-summary", {}, summary)];
+}
+
+function renderProgress(transfer) {
+  if (transfer.phase === "verifying") return renderVerification(transfer);
+  const { completed_bytes, size_bytes, downloadRate, peer_count, waiting_reason } = transfer;
   const parts = [
     `${formatSize(completed_bytes)} of ${formatSize(size_bytes)}`,
     downloadRate &&

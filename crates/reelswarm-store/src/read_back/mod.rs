@@ -1,0 +1,227 @@
+//! Reads content back from its volume: behind its writes where possible, and the rest in a final pass.
+//!
+//! A successful write does not show that the volume has the bytes. Outputs, selections and stored copies all use this
+//! module, and differ in how they check a *chunk*, which is a range of their stream that is written at once.
+//!
+//! Invariant: a read from before the final pass counts only if the [`WriteGuard`] is intact at that pass. Every anomaly
+//! invalidates the guard for good: a change by another program, a failed read or check, and a second write of a chunk.
+//! The final pass then reads everything, and only it reports damage.
+
+mod guard;
+mod progress;
+mod queue;
+mod reader;
+
+use std::io;
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use reelswarm_crypto::MAX_PIECE_BYTES;
+
+pub(crate) use self::guard::{DescriptorUse, WriteGuard, find_unrestricted_mode};
+pub use self::progress::{ProgressTable, ReadBackProgress};
+use self::queue::{MAX_BATCH_BYTES, ReadQueue};
+pub(crate) use self::reader::Location;
+use self::reader::StreamReader;
+use crate::error::Result;
+use crate::ranges::RangeSet;
+
+/// While a sync has run for longer, the drive does not keep up with the writes, and the reads leave it to them.
+const MAX_SYNC_DURATION: Duration = Duration::from_millis(500);
+/// A stopping daemon waits for the reads behind the writes. The next sync starts them again.
+const MAX_TRAILING_DURATION: Duration = Duration::from_secs(3);
+/// Some threads hash while the others wait for the drive.
+const THREAD_COUNT: usize = 3;
+
+/// Gets a chunk, and its bytes or the error of their read. Returns whether they are as expected.
+pub(crate) trait ChunkCheck: Fn(Range<u64>, io::Result<&[u8]>) -> Result<bool> + Sync {}
+impl<T: Fn(Range<u64>, io::Result<&[u8]>) -> Result<bool> + Sync> ChunkCheck for T {}
+
+/// Gets the number of bytes that have been read back intact, before each read. Returns whether to continue.
+pub trait ProgressCheck: Fn(u64) -> bool + Sync {}
+impl<T: Fn(u64) -> bool + Sync> ProgressCheck for T {}
+
+pub(crate) struct ReadBack {
+    size_bytes: u64,
+    guard: WriteGuard,
+    state: Mutex<State>,
+    /// Held during reads, so that the final pass starts only after every earlier check has ended.
+    pass_lock: Mutex<()>,
+}
+
+struct State {
+    queue: ReadQueue,
+    /// The ranges whose read has started.
+    started_ranges: RangeSet,
+    verified_ranges: RangeSet,
+    sync_start_time: Option<Instant>,
+    is_final: bool,
+}
+
+impl ReadBack {
+    pub fn new(size_bytes: u64, guard: WriteGuard) -> Self {
+        let (started_ranges, verified_ranges, sync_start_time, is_final) = Default::default();
+        let state =
+            State { queue: ReadQueue::new(size_bytes), started_ranges, verified_ranges, sync_start_time, is_final };
+        Self { size_bytes, guard, state: Mutex::new(state), pass_lock: Mutex::new(()) }
+    }
+
+    pub fn guard(&self) -> &WriteGuard {
+        &self.guard
+    }
+
+    /// Follows the write of `chunk`, once its check can succeed.
+    pub fn record_write(&self, chunk: Range<u64>) {
+        let mut state = self.state.lock();
+        if state.started_ranges.overlaps(&chunk) {
+            self.guard.invalidate();
+        } else if self.guard.is_intact() {
+            state.queue.push_write(chunk);
+        }
+    }
+
+    /// Whether a sync would let more chunks be read before the final pass.
+    pub fn needs_sync(&self) -> bool {
+        self.guard.is_intact() && self.state.lock().queue.has_unsynced_chunks()
+    }
+
+    /// Runs `sync`, which makes all earlier writes durable. Calls do not overlap.
+    pub fn run_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let written_count = {
+            let mut state = self.state.lock();
+            state.sync_start_time = Some(Instant::now());
+            state.queue.written_count()
+        };
+        let result = sync();
+        self.guard.poll_monitor();
+        let mut state = self.state.lock();
+        state.sync_start_time = None;
+        result.inspect(|()| state.queue.record_sync(written_count)).inspect_err(|_| self.guard.invalidate())
+    }
+
+    /// Reads the synced chunks that are due, while `is_open` holds. Returns at once if another thread is reading.
+    pub fn read_behind_writes(
+        &self,
+        location: Location,
+        is_open: impl Fn() -> bool + Sync,
+        is_expected: impl Fn(Range<u64>, &[u8]) -> bool + Sync,
+    ) {
+        let (start_time, Some(_pass)) = (Instant::now(), self.pass_lock.try_lock()) else { return };
+        let should_continue = |_| {
+            let State { sync_start_time, is_final, .. } = *self.state.lock();
+            let is_drive_busy = sync_start_time.is_some_and(|time| time.elapsed() > MAX_SYNC_DURATION);
+            self.guard.is_intact()
+                && !(is_final || is_drive_busy)
+                && start_time.elapsed() < MAX_TRAILING_DURATION
+                && is_open()
+        };
+        let check_chunk = |chunk, bytes: io::Result<&[u8]>| {
+            if !bytes.is_ok_and(|bytes| is_expected(chunk, bytes)) {
+                self.guard.invalidate();
+            }
+            Ok(self.guard.is_intact())
+        };
+        if should_continue(0) {
+            let _ = self.read_due_chunks(location, should_continue, check_chunk);
+        }
+    }
+
+    /// Makes those of `chunks` due that still need a read. The content is synced, and no write is in progress.
+    /// `is_unchanged` says that it has not changed since the start of an earlier final pass.
+    pub fn start_final_pass(&self, location: Location, chunks: impl Iterator<Item = Range<u64>>, is_unchanged: bool) {
+        self.state.lock().is_final = true;
+        let _pass = self.pass_lock.lock();
+        let is_unchanged = self.guard.finish(|entry_index| location.get_path(entry_index)) || is_unchanged;
+        let mut state = self.state.lock();
+        if !is_unchanged {
+            state.verified_ranges = RangeSet::default();
+        }
+        state.queue = ReadQueue::from_due_chunks(chunks.filter(|chunk| !state.verified_ranges.contains(chunk)));
+    }
+
+    /// Reads until no chunk is due, or `should_continue` fails. Returns whether each chunk of this call passed its check.
+    pub fn continue_final_pass(
+        &self,
+        location: Location,
+        should_continue: impl ProgressCheck,
+        check_chunk: impl ChunkCheck,
+    ) -> Result<bool> {
+        let _pass = self.pass_lock.lock();
+        self.read_due_chunks(location, should_continue, check_chunk)
+    }
+
+    pub fn has_due_chunks(&self) -> bool {
+        self.state.lock().queue.has_due_chunks()
+    }
+
+    pub fn count_verified_bytes(&self) -> u64 {
+        self.state.lock().verified_ranges.count_bytes()
+    }
+
+    fn read_due_chunks(
+        &self,
+        location: Location,
+        should_continue: impl ProgressCheck,
+        check_chunk: impl ChunkCheck,
+    ) -> Result<bool> {
+        if !self.has_due_chunks() {
+            return Ok(true);
+        }
+        let result = Mutex::new(Ok(true));
+        let take_batch = || {
+            if result.lock().is_err() || !self.has_due_chunks() || !should_continue(self.count_verified_bytes()) {
+                return None;
+            }
+            let mut state = self.state.lock();
+            state.queue.take_batch().inspect(|chunks| state.started_ranges.insert(join_chunks(chunks)))
+        };
+        let read_batches = || {
+            let max_bytes = self.size_bytes.min(MAX_BATCH_BYTES.max(MAX_PIECE_BYTES as u64));
+            let mut reader = StreamReader::new(location, &self.guard, max_bytes as usize);
+            while let Some(chunks) = take_batch() {
+                match (self.read_batch(&mut reader, &chunks, &check_chunk), &mut *result.lock()) {
+                    (Ok(true), _) | (_, Err(_)) => {}
+                    (failure, result) => *result = failure,
+                }
+            }
+        };
+        // The threads of a network volume would evict each other's read-ahead.
+        let is_parallel = self.size_bytes > MAX_BATCH_BYTES && reelswarm_sys::has_stable_inodes(&location.get_path(0));
+        thread::scope(|scope| {
+            for _ in (1..THREAD_COUNT).filter(|_| is_parallel) {
+                // At the system's limit of threads, this one reads everything.
+                let _ = thread::Builder::new().name("read-back".into()).spawn_scoped(scope, read_batches);
+            }
+            read_batches();
+        });
+        result.into_inner()
+    }
+
+    fn read_batch(&self, reader: &mut StreamReader, chunks: &[Range<u64>], check: &impl ChunkCheck) -> Result<bool> {
+        let record_check = |chunk: &Range<u64>, bytes: io::Result<&[u8]>| {
+            let is_intact = check(chunk.clone(), bytes)?;
+            if is_intact {
+                self.state.lock().verified_ranges.insert(chunk.clone());
+            }
+            Ok(is_intact)
+        };
+        let range = join_chunks(chunks);
+        match (reader.read_range(range.clone()), chunks) {
+            (Ok(bytes), _) => chunks.iter().try_fold(true, |is_intact, chunk| {
+                let bytes = &bytes[(chunk.start - range.start) as usize..(chunk.end - range.start) as usize];
+                Ok(is_intact & record_check(chunk, Ok(bytes))?)
+            }),
+            (Err(error), [chunk]) => record_check(chunk, Err(error)),
+            // One unreadable block must not cost the other chunks.
+            (Err(_), _) => chunks
+                .chunks(1)
+                .try_fold(true, |is_intact, chunk| Ok(is_intact & self.read_batch(reader, chunk, check)?)),
+        }
+    }
+}
+
+fn join_chunks(chunks: &[Range<u64>]) -> Range<u64> {
+    chunks[0].start..chunks[chunks.len() - 1].end
+}
