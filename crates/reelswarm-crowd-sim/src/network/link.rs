@@ -39,6 +39,11 @@ impl Link {
         self
     }
 
+    /// Returns by how much the queue exceeds its size, as a multiple of that size.
+    pub fn compute_excess_fraction(&self, now_s: f64) -> f64 {
+        ((self.empty_s - now_s) / self.buffer_s - 1.0).max(0.0)
+    }
+
     pub fn is_full(&self, now_s: f64) -> bool {
         self.empty_s > now_s + self.buffer_s
     }

@@ -24,6 +24,7 @@ const MAX_BATCH_S: f64 = 0.005;
 const MIN_BATCH_LIMIT_BYTES: usize = 17 << 10;
 /// A full queue drops single segments. In a batch of this many, the others cause a fast retransmission.
 const MIN_RECOVERABLE_SEGMENT_COUNT: usize = 4;
+const MAX_SEGMENT_LOSS: f64 = 0.9;
 
 /// The path from this site to one site.
 struct Path {
@@ -173,7 +174,12 @@ impl Router {
             let may_drop = is_bulk || (self.environment.drops_messages && payload_bytes > 0);
             if may_drop && (packet.hop != Hop::Uplink || self.environment.drops_at_uplink) && link.is_full(now_s) {
                 link.report.drop_count += 1;
-                if segment_count < MIN_RECOVERABLE_SEGMENT_COUNT || self.environment.drops_messages {
+                // The further a queue is above its size, the more of the segments of a batch it drops.
+                let loss_fraction = link.compute_excess_fraction(now_s).min(MAX_SEGMENT_LOSS);
+                if self.environment.drops_messages || self.rng.random_bool(loss_fraction) {
+                    if segment_count >= MIN_RECOVERABLE_SEGMENT_COUNT && !self.environment.drops_messages {
+                        packet.batch.iter_mut().for_each(|batch| batch.retransmission_count = 0);
+                    }
                     return self.drop_packet(packet, now_s);
                 }
                 packet.batch.iter_mut().for_each(|batch| batch.has_lost_segment = true);
