@@ -14,10 +14,14 @@ removal needs no majority of admins.
 
 ## Fix
 
-Not fixed. Two changes were considered, and neither was built. Naming those devices as witnesses would demand a majority of
-admins for most removals, also without any retracted file. Skipping the check only for the admin's own keys would make most
-removals ask every device.
+The devices that answer for the epoch keys are witnesses. Skipping the check only for the admin's own keys would instead make most removals
+ask every device.
+
+## Cost
+
+An admin who lacks an epoch key of a silent target needs a majority of admins, also if no retracted file has that epoch.
 
 ## Test
 
-`tests/scenarios/removal/xfail_partitioned_admins_keep_one_key_holder.py` is expected to fail.
+`tests/scenarios/removal/partitioned_admins_keep_one_key_holder.py`. Each side of its partition has
+[a quorum](ready-minority-removes-last-holders.md), so only the witnesses can refuse a removal.

@@ -14,14 +14,20 @@ heard of.
 
 ## Fix
 
-Not fixed. The removal of the member is unconfirmed after the partition, so `reject` brings it and the file back unless
-its machine was erased.
+Each removal now needs [a quorum](ready-minority-removes-last-holders.md), which stops one side of this partition. Both sides can still have one, such as
+most devices and most storage devices. A removal that lacks a majority of admins, because only its targets are missing, therefore also needs the silent
+devices to be no quorum. The targets then cannot pass their own check.
 
-## Other attempts and what remains
+## Wrong guess
 
-To the first admin, the partition looks like a dead founder. To the second, it looks like a dead member and a sleeping
-admin. Both removals work today, and a rule that stops one of them in the partition also stops it there.
+At first no rule seemed able to stop one removal without stopping the removal of a dead founder. The rule counted only admins. The other devices
+show the difference: beside a dead founder they answer.
+
+## Cost
+
+The only other admin cannot remove a dead founder without `--force` while a quorum sleeps.
 
 ## Test
 
-The script `tests/scenarios/removal/xfail_admins_removing_each_other_keep_one_holder.py`, which is expected to fail.
+`tests/scenarios/removal/admins_removing_each_other_keep_one_holder.py`, and `two_quorums_keep_one_holder.py`, in which both removals
+succeeded at `8964bde`.

@@ -19,9 +19,23 @@ Mostly two failures before a repair, which is a stated limit. The load waits onl
 next disk fault. A holder repairs its retracted files one at a time, so that live files get the bandwidth, and a removed
 device uploads none.
 
+Reading the code gave three more causes, which fit the files that waited for over a minute:
+
+- All files had one retry delay. A single file that could not be placed held it at 5 minutes for every other failure.
+- A device reported its losses one at a time, and waited for each repair, so all its holders together repaired one file at a time.
+- Each file dialled a dead storage device again, and waited for the timeout.
+
 ## Fix
 
-Not fixed. Parallel repairs would shorten that time, and were not tried.
+`RetentionQueue` in the replica schedules this work with the order of the ordinary queue, and a delay for each file. Uploads get those of the 8 slots that
+the transfers of live files leave. A report is recorded as a fact, from which the ordinary task follows, so no lock is needed and
+the repair outlives the reporter's connection. A device that has timed out is skipped for 30 s.
+
+| Option | Why not |
+|---|---|
+| No slot while live files take all 8 | The repair of live files can take hours, exactly when holders have died. One upload always runs, as before |
+| Slots for reports too | Two devices that report to each other would hold all slots, and wait for each other's uploads |
+| Recording a report without an own copy | Two holders that have both lost theirs would end each other's delays, and report in a loop |
 
 ## Other attempts and what remains
 
@@ -31,6 +45,8 @@ shares in a partition, as in [the known bug](../keys/member-misses-key-of-later-
 Seed 15 reported two retractions that `--undo-since` had kept. They were 17 and 18 s old, and the load had passed 14 s, so
 the product was right.
 
+A removed device still uploads no retracted file. The simulators do not model these uploads.
+
 ## Test
 
-None in this project. The tester's load and checker are not part of it.
+`tests/scenarios/retention/repairs_retracted_files_in_parallel.py` saw at most one upload at `8964bde`. The queue has unit tests.

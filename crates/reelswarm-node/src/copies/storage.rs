@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::FileRef;
 use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError, SpaceLease, SpacePurpose, VolumeSpace};
 use reelswarm_proto::transfer::TransferKind;
 use reelswarm_store::{PieceStore, StoreError, VolumeUsage};
@@ -175,10 +174,6 @@ impl Control {
 
     pub async fn set_draining(&self, is_draining: bool) -> Result<(), NodeError> {
         self.run_command(Command::SetDraining(is_draining)).await.map(drop)
-    }
-
-    pub(crate) fn remove_forgotten_pin(&self, file_ref: FileRef) {
-        self.update_replica(|replica, _| replica.remove_forgotten_pin(file_ref));
     }
 
     pub fn get_drain_status(&self) -> DrainStatus {

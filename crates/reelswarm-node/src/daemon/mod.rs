@@ -103,7 +103,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
     tokio::spawn(run_retained_pin_replication(control.clone(), transport.clone()));
     let (rescue_sender, rescue_streams) = mpsc::channel(1);
-    tokio::spawn(run_recovery_server(control.clone(), transport.clone(), events.uploads, rescue_sender));
+    tokio::spawn(run_recovery_server(control.clone(), events.uploads, rescue_sender));
     tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), rescue_streams));
     if cfg!(target_os = "macos") {
         tokio::spawn(run_sleep_inhibitor(control.clone(), transfers.clone()));

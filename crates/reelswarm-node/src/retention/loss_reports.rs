@@ -4,81 +4,65 @@ use std::collections::BTreeSet;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileRef, MIN_COPY_COUNT};
-use reelswarm_proto::replica::Command;
+use reelswarm_proto::replica::{Command, RetainedPin, RetainedPinTask};
 
-use super::{Request, send_request};
+use super::Request;
+use super::dialer::Dialer;
 use crate::control::Control;
 use crate::error::NodeError;
 use crate::rpc::run_commit;
-use crate::transport::Transport;
 
 /// Sets the timeout of a report if the size of the file was lost with its record.
 const ASSUMED_SIZE_BYTES: u64 = 100_000_000_000;
 
-/// Serves one pass over the lost copies.
-pub(crate) struct LossReporter<'a> {
-    control: &'a Control,
-    transport: &'a Transport,
-    /// A holder that sleeps would otherwise cost one timeout for each file.
-    silent_ids: BTreeSet<DeviceId>,
+/// Returns once another holder has replaced this device's copy, or if a forgotten pin has no holder left.
+pub(super) async fn report_loss(dialer: &Dialer, task: &RetainedPinTask) -> Result<(), NodeError> {
+    let file_ref = match task.pin {
+        RetainedPin::Recorded(file_id) => FileRef::new(file_id),
+        RetainedPin::Forgotten(_) if task.holders.is_empty() => return Ok(()),
+        RetainedPin::Forgotten(file_ref) => file_ref,
+    };
+    for &holder in &task.holders {
+        if let Ok(mut stream) = dialer.send_request(holder, Request::ReportLoss(file_ref)).await
+            && run_commit(task.size_bytes.unwrap_or(ASSUMED_SIZE_BYTES), stream.read_message::<()>()).await.is_ok()
+        {
+            return Ok(());
+        }
+    }
+    Err(NodeError::other("no other holder has replaced the lost copy"))
 }
 
-impl<'a> LossReporter<'a> {
-    pub fn new(control: &'a Control, transport: &'a Transport) -> Self {
-        Self { control, transport, silent_ids: BTreeSet::new() }
-    }
+/// Answers a [`Request::ReportLoss`]. The replacement continues if `reporter_id` stops waiting.
+pub(super) async fn replace_lost_copy(
+    control: &Control,
+    file_ref: FileRef,
+    reporter_id: DeviceId,
+) -> Result<(), NodeError> {
+    let file_id = control.read_replica(|replica| replica.find_retained_copy(file_ref));
+    let file_id =
+        file_id.ok_or_else(|| NodeError::other("this device has no copy of that file in its grace period"))?;
+    let size_bytes = control.read_replica(|replica| replica.get_local_copy(file_id)).map_or(0, |copy| copy.size_bytes);
+    control.update_replica(|replica, now| replica.record_loss_report(file_id, reporter_id, now));
+    let outcome = async {
+        let is_replaced =
+            control.wait_until(|| control.read_replica(|replica| replica.poll_loss_report(file_id, reporter_id))).await;
+        is_replaced.then_some(()).ok_or_else(|| format!("this device cannot replace a copy of {file_id} now"))
+    };
+    run_commit(size_bytes, outcome).await
+}
 
-    /// Returns once another holder has replaced this device's copy.
-    pub async fn report_lost_copy(&mut self, file_id: FileId) -> Result<(), NodeError> {
-        let size_bytes =
-            self.control.read_replica(|replica| replica.get_local_copy(file_id).map_or(0, |copy| copy.size_bytes));
-        self.send_report(FileRef::new(file_id), &self.list_holders(file_id), size_bytes).await
+/// Ends the pin of a copy on an inaccessible drive, if two other machines confirm their pins now.
+pub(super) async fn release_inaccessible_pin(control: &Control, file_id: FileId) -> Result<(), NodeError> {
+    let excluded_ids = control.read_replica(|replica| {
+        let task = replica.get_retained_pin_task(RetainedPin::Recorded(file_id));
+        let holders = task.map(|task| task.holders).unwrap_or_default();
+        let is_successor = |id| holders.contains(&id) && replica.count_machines(&[control.device_id(), id]) == 2;
+        BTreeSet::from_iter(replica.log().iter_current_device_ids().filter(|&id| !is_successor(id)))
+    });
+    let survey = control.survey_copies(vec![file_id], &excluded_ids, MIN_COPY_COUNT.into()).await;
+    if !survey.unconfirmed_ids.is_empty() {
+        return Err(NodeError::other("too few machines confirm their pins"));
     }
-
-    /// The same for a copy that has no record.
-    pub async fn report_forgotten_pin(&mut self, file_ref: FileRef, holders: &[DeviceId]) -> Result<(), NodeError> {
-        if !holders.is_empty() {
-            self.send_report(file_ref, holders, ASSUMED_SIZE_BYTES).await?;
-        }
-        self.control.remove_forgotten_pin(file_ref);
-        Ok(())
-    }
-
-    /// Ends the pin of a copy on an inaccessible drive, if two other machines confirm their pins now.
-    pub async fn release_inaccessible_pin(&mut self, file_id: FileId) -> Result<(), NodeError> {
-        self.report_lost_copy(file_id).await?;
-        let (control, holders) = (self.control, self.list_holders(file_id));
-        let excluded_ids = control.read_replica(|replica| {
-            let is_successor = |id| holders.contains(&id) && replica.count_machines(&[control.device_id(), id]) == 2;
-            BTreeSet::from_iter(replica.log().iter_current_device_ids().filter(|&id| !is_successor(id)))
-        });
-        let survey = control.survey_copies(vec![file_id], &excluded_ids, MIN_COPY_COUNT.into()).await;
-        if !survey.unconfirmed_ids.is_empty() {
-            return Err(NodeError::other("too few machines confirm their pins"));
-        }
-        let holders = Vec::from_iter(survey.holders);
-        control.run_command(Command::RecordRetainingHolders { file_id, holders, should_release: true }).await.map(drop)
-    }
-
-    fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
-        self.control.read_replica(|replica| {
-            replica.get_retained_pin_task(file_id, None).map(|task| task.holders).unwrap_or_default()
-        })
-    }
-
-    async fn send_report(&mut self, file_ref: FileRef, holders: &[DeviceId], size_bytes: u64) -> Result<(), NodeError> {
-        for &holder in holders {
-            if self.silent_ids.contains(&holder) {
-                continue;
-            }
-            let Ok(mut stream) = send_request(self.transport, holder, Request::ReportLoss(file_ref)).await else {
-                self.silent_ids.insert(holder);
-                continue;
-            };
-            if run_commit(size_bytes, stream.read_message::<()>()).await.is_ok() {
-                return Ok(());
-            }
-        }
-        Err(NodeError::other("no other holder has replaced the lost copy"))
-    }
+    let holders = Vec::from_iter(survey.holders);
+    control.run_command(Command::RecordRetainingHolders { file_id, holders, should_release: true }).await.map(drop)
 }

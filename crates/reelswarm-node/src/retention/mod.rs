@@ -8,6 +8,7 @@
 //! `replication` keeps its pins on two machines.
 
 mod arrival_times;
+mod dialer;
 mod loss_reports;
 mod pin_search;
 mod pinned_files;

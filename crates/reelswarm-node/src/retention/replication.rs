@@ -3,127 +3,82 @@
 //! Invariant: a pin ends only after two other machines have read their copies and recorded their pins. A device that is
 //! releasing its pin does not confirm it, so two that do so together cannot count each other.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash, hash_piece};
-use reelswarm_log::{FileRef, MAX_COPY_COUNT, MIN_COPY_COUNT};
+use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
 use reelswarm_proto::replica::{
-    Command, RecoverableFile, RetainedFile, RetainedPinAction, RetainedPinTask, SpacePurpose,
+    Command, RecoverableFile, RetainedFile, RetainedPin, RetainedPinAction, RetainedPinTask, SpacePurpose,
 };
-use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use super::loss_reports::LossReporter;
-use super::{HeldFile, Request, is_retracted_file, send_request};
+use super::dialer::Dialer;
+use super::loss_reports::{release_inaccessible_pin, report_loss};
+use super::{HeldFile, Request, is_retracted_file};
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
-use crate::replica::NodeState;
 use crate::rpc::{receive_batch, run_commit, run_step, send_pieces};
 use crate::transport::{Transport, UploadStream};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause after a failure doubles up to this value.
-const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// The devices that one attempt dials besides the known holders. The next attempt draws others.
 const MAX_CANDIDATE_COUNT: usize = 16;
 
-/// The uploads that this device receives at once. A further sender tries another device.
-static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
-/// Held from the derivation of a task until its result is recorded.
-static REPLICATION_LOCK: Mutex<()> = Mutex::const_new(());
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Task {
-    Pin(RetainedPinAction, FileId),
-    ForgottenPin(FileRef),
-}
-
-/// Moves one file at a time on one connection, so that live files get most of the bandwidth.
+/// Runs the tasks that the replica's queue admits, each on connections of its own.
 pub(crate) async fn run_retained_pin_replication(control: Control, transport: Transport) {
-    let (mut retry_delay, mut retry_time) = (POLL_INTERVAL, Instant::now());
-    let (mut failed_tasks, mut reported_losses) = (BTreeSet::new(), BTreeSet::new());
+    let (dialer, mut tasks) = (Dialer::new(control.clone(), transport), JoinSet::new());
+    let (mut changes, mut review_interval) = (control.subscribe_changes(), interval(REVIEW_INTERVAL));
+    review_interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        sleep(POLL_INTERVAL).await;
-        if control.get_state() != NodeState::Ready || control.is_removed() {
-            continue;
+        tokio::select! {
+            _ = review_interval.tick() => control.update_replica(|replica, now| replica.review_retained_pins(now)),
+            Some(_) = tasks.join_next() => {}
+            Ok(()) = changes.changed() => {}
         }
-        let pin_tasks = control.read_replica(|replica| replica.list_retained_pin_tasks());
-        let forgotten_pins = BTreeMap::from_iter(control.read_replica(|replica| replica.list_forgotten_pins()));
-        let mut tasks = BTreeSet::from_iter(pin_tasks.into_iter().map(|task| Task::Pin(task.action, task.file_id)));
-        tasks.extend(forgotten_pins.keys().copied().map(Task::ForgottenPin));
-        reported_losses.retain(|task| tasks.contains(task));
-        failed_tasks.retain(|task| tasks.contains(task));
-        if failed_tasks.is_empty() {
-            (retry_delay, retry_time) = (POLL_INTERVAL, Instant::now());
-        } else if Instant::now() >= retry_time {
-            failed_tasks.clear();
-            (retry_delay, retry_time) = (MAX_RETRY_DELAY.min(2 * retry_delay), Instant::now() + retry_delay);
-        }
-        let mut reporter = LossReporter::new(&control, &transport);
-        for task in &(&tasks - &failed_tasks) - &reported_losses {
-            let result = match task {
-                Task::Pin(
-                    RetainedPinAction::RecordHolders | RetainedPinAction::Repair | RetainedPinAction::Handover,
-                    file_id,
-                ) => replicate_pin(&control, &transport, file_id, None).await,
-                Task::Pin(RetainedPinAction::ReportLoss, file_id) => {
-                    reporter.report_lost_copy(file_id).await.map(|()| _ = reported_losses.insert(task))
+        for task in std::iter::from_fn(|| control.update_replica(|replica, _| replica.start_retained_pin_task())) {
+            let (control, dialer) = (control.clone(), dialer.clone());
+            tasks.spawn(async move {
+                let result = run_task(&control, &dialer, &task).await;
+                if let Err(error) = &result {
+                    tracing::debug!(?task, %error, "cannot place a copy of a retracted file");
                 }
-                Task::Pin(RetainedPinAction::ReleaseInaccessible, file_id) => {
-                    reporter.release_inaccessible_pin(file_id).await
-                }
-                Task::ForgottenPin(file_ref) => {
-                    reporter.report_forgotten_pin(file_ref, &forgotten_pins[&file_ref]).await
-                }
-            };
-            if let Err(error) = result {
-                tracing::debug!(?task, %error, "cannot place a copy of a retracted file");
-                failed_tasks.insert(task);
-                if let Task::Pin(RetainedPinAction::Handover, file_id) = task {
-                    control.update_replica(|replica, _| replica.record_blocked_handover(file_id));
-                }
-            }
+                control.update_replica(|replica, now| replica.finish_retained_pin_task(&task, result.is_ok(), now));
+            });
         }
     }
 }
 
-/// Answers a [`Request::ReportLoss`] of `lost_holder`.
-pub(crate) async fn replace_lost_copy(
-    control: &Control,
-    transport: &Transport,
-    file_ref: FileRef,
-    lost_holder: DeviceId,
-) -> Result<(), NodeError> {
-    let file_id = control.read_replica(|replica| replica.find_retained_copy(file_ref));
-    let file_id =
-        file_id.ok_or_else(|| NodeError::other("this device has no copy of that file in its grace period"))?;
-    let copy = control.read_replica(|replica| replica.get_local_copy(file_id));
-    if !copy.is_some_and(|copy| copy.is_pinned && copy.is_complete) {
-        return Err(NodeError::other(format!("this device has no complete pin of {file_id} in its grace period")));
+async fn run_task(control: &Control, dialer: &Dialer, task: &RetainedPinTask) -> Result<(), NodeError> {
+    let RetainedPin::Recorded(file_id) = task.pin else { return report_loss(dialer, task).await };
+    match task.action {
+        RetainedPinAction::RecordHolders => {
+            let holders = task.holders.clone();
+            control
+                .run_command(Command::RecordRetainingHolders { file_id, holders, should_release: false })
+                .await
+                .map(drop)
+        }
+        RetainedPinAction::Repair | RetainedPinAction::Handover => replicate_pin(control, dialer, file_id, task).await,
+        RetainedPinAction::ReportLoss => report_loss(dialer, task).await,
+        RetainedPinAction::ReleaseInaccessible => {
+            report_loss(dialer, task).await?;
+            release_inaccessible_pin(control, file_id).await
+        }
     }
-    replicate_pin(control, transport, file_id, Some(lost_holder)).await
 }
 
-/// Runs the task that `file_id` has now, if any.
 async fn replicate_pin(
     control: &Control,
-    transport: &Transport,
+    dialer: &Dialer,
     file_id: FileId,
-    lost_holder: Option<DeviceId>,
+    task: &RetainedPinTask,
 ) -> Result<(), NodeError> {
-    let _guard = REPLICATION_LOCK.lock().await;
-    let task = control.read_replica(|replica| replica.get_retained_pin_task(file_id, lost_holder));
-    let Some(RetainedPinTask { holders: known_holders, action, .. }) = task else { return Ok(()) };
-    if action == RetainedPinAction::RecordHolders {
-        let command = Command::RecordRetainingHolders { file_id, holders: known_holders, should_release: false };
-        return control.run_command(command).await.map(drop);
-    }
-    let (own_id, is_handover) = (control.device_id(), action == RetainedPinAction::Handover);
+    let (own_id, is_handover) = (control.device_id(), task.action == RetainedPinAction::Handover);
     let mut holders = Vec::from_iter((!is_handover).then_some(own_id));
-    let mut candidates = list_candidates(control, &known_holders).into_iter();
+    let mut candidates = list_candidates(control, &task.holders).into_iter();
     while holders.len() < usize::from(MIN_COPY_COUNT) {
         if is_handover && !control.read_replica(|replica| replica.is_releasing_retained_pin(file_id)) {
             return Err(NodeError::other("the pin no longer has to end"));
@@ -135,7 +90,7 @@ async fn replicate_pin(
         if control.read_replica(|replica| replica.count_machines(&device_ids)) == device_ids.len() {
             // Until a second successor exists, the first one has to repair the file if this device dies.
             let listed_holders = if holders.is_empty() { vec![own_id, candidate] } else { next_holders.clone() };
-            match upload_copy(control, transport, candidate, file_id, &listed_holders, true).await {
+            match upload_copy(control, dialer, candidate, file_id, &listed_holders, true).await {
                 Ok(()) => holders = next_holders,
                 Err(error) => tracing::debug!(%file_id, %candidate, %error, "a device takes no retracted file"),
             }
@@ -143,7 +98,7 @@ async fn replicate_pin(
     }
     if is_handover {
         // The second upload may have taken hours, and the first holder does not know of it yet.
-        upload_copy(control, transport, holders[0], file_id, &holders, false).await?;
+        upload_copy(control, dialer, holders[0], file_id, &holders, false).await?;
     }
     holders.retain(|&holder| holder != own_id);
     control
@@ -172,7 +127,7 @@ fn list_candidates(control: &Control, holders: &[DeviceId]) -> Vec<DeviceId> {
 /// Returns once `receiver` has a durable pin of `file_id`.
 async fn upload_copy(
     control: &Control,
-    transport: &Transport,
+    dialer: &Dialer,
     receiver: DeviceId,
     file_id: FileId,
     holders: &[DeviceId],
@@ -182,7 +137,7 @@ async fn upload_copy(
     let (file, copy) = (HeldFile::load(control, file_id).zip(copy))
         .ok_or_else(|| NodeError::other(format!("this device has no complete copy of {file_id}")))?;
     let request = Request::Pin { holders: holders.to_vec(), should_reread };
-    let mut stream = send_request(transport, receiver, request).await?;
+    let mut stream = dialer.send_request(receiver, request).await?;
     file.write_to(&mut stream).await?;
     let first_index = run_step(stream.read_message()).await?;
     send_pieces(control, &mut stream, file_id, first_index).await?;
@@ -197,7 +152,6 @@ pub(crate) async fn receive_copy(
     should_reread: bool,
 ) -> Result<(), NodeError> {
     let refuse_request = || NodeError::other("this device takes no pin of that file");
-    let _permit = UPLOAD_PERMITS.try_acquire().map_err(NodeError::other)?;
     let HeldFile { remaining_grace_period, entries } =
         HeldFile::read_from(&mut stream).await?.ok_or_else(refuse_request)?;
     let (group_id, start_time) = (control.read_log(|log| log.group_id()), Instant::now());

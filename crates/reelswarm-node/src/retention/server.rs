@@ -1,40 +1,44 @@
 //! A holder's side of a recovery. Any current device may read the entries and the ciphertext, as it could before the
 //! retraction.
 
+use std::sync::Arc;
+
 use reelswarm_crypto::FileId;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
-use super::replication::{receive_copy, replace_lost_copy};
+use super::loss_reports::replace_lost_copy;
+use super::replication::receive_copy;
 use super::{HeldFile, Request};
 use crate::blocking::run_blocking;
 use crate::catalog::is_candidate;
 use crate::control::Control;
 use crate::error::NodeError;
 use crate::rpc::{run_step, send_pieces};
-use crate::transport::{PeerDirectory, Transport, UploadStream};
+use crate::transport::{PeerDirectory, UploadStream};
 
 /// Each takes up to two descriptors. A further connection is closed.
 const MAX_REQUEST_COUNT: usize = 256;
+/// The uploads that this device receives at once, as for live files. A further sender tries another device.
+const MAX_UPLOAD_COUNT: usize = 16;
 
 /// Answers the `streams` of current devices, and passes the others to `rescue_streams`.
 pub(crate) async fn run_recovery_server(
     control: Control,
-    transport: Transport,
     mut streams: mpsc::Receiver<UploadStream>,
     rescue_streams: mpsc::Sender<UploadStream>,
 ) {
-    let mut tasks = JoinSet::new();
+    let (mut tasks, upload_permits) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)));
     while let Some(stream) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
-        let (control, transport, peer) = (control.clone(), transport.clone(), stream.peer());
+        let (control, upload_permits, peer) = (control.clone(), upload_permits.clone(), stream.peer());
         if !control.is_current(peer) {
             // The receiver is gone only when the daemon is stopping.
             let _ = rescue_streams.send(stream).await;
         } else if tasks.len() < MAX_REQUEST_COUNT && !control.is_removed() {
             tasks.spawn(async move {
                 tokio::select! {
-                    result = answer_request(&control, &transport, stream) => tracing::debug!(%peer, ?result, "ended a recovery"),
+                    result = answer_request(&control, &upload_permits, stream) => tracing::debug!(%peer, ?result, "ended a recovery"),
                     () = control.wait_until(|| (!control.is_current(peer)).then_some(())) => {}
                 }
             });
@@ -42,7 +46,11 @@ pub(crate) async fn run_recovery_server(
     }
 }
 
-async fn answer_request(control: &Control, transport: &Transport, mut stream: UploadStream) -> Result<(), NodeError> {
+async fn answer_request(
+    control: &Control,
+    upload_permits: &Semaphore,
+    mut stream: UploadStream,
+) -> Result<(), NodeError> {
     match run_step(stream.read_message()).await? {
         Request::Find(selector) => {
             for file_id in list_held_files(control, selector).await? {
@@ -58,9 +66,12 @@ async fn answer_request(control: &Control, transport: &Transport, mut stream: Up
             }
             send_pieces(control, &mut stream, file_id, first_index).await
         }
-        Request::Pin { holders, should_reread } => receive_copy(control, stream, holders, should_reread).await,
+        Request::Pin { holders, should_reread } => {
+            let _permit = upload_permits.try_acquire().map_err(NodeError::other)?;
+            receive_copy(control, stream, holders, should_reread).await
+        }
         Request::ReportLoss(file_ref) => {
-            replace_lost_copy(control, transport, file_ref, stream.peer()).await?;
+            replace_lost_copy(control, file_ref, stream.peer()).await?;
             run_step(stream.write_message(())).await
         }
     }

@@ -33,6 +33,7 @@ mod records;
 mod refusals;
 mod release;
 mod release_check;
+mod retention_queue;
 mod risk;
 mod round;
 mod search;
@@ -72,6 +73,8 @@ use self::reachability::ReachabilityTable;
 pub(crate) use self::records::encode_value;
 use self::records::{ClockReading, DeviceRecord, PresenceRecord, RecordKey, ShareRecord, decode_record};
 use self::refusals::RefusalHistory;
+use self::retention_queue::RetentionQueue;
+pub use self::retention_queue::{RetainedPin, RetainedPinAction, RetainedPinTask};
 pub use self::shares::MIN_SAVING_MEMBER_COUNT;
 use self::spare_capacity::Displacement;
 pub use self::status::{
@@ -191,6 +194,7 @@ pub(crate) struct Durability {
     /// Files that have a collection.
     collecting_files: BTreeSet<FileId>,
     queue: RepairQueue,
+    pub retention_queue: RetentionQueue,
     marked_files: BTreeSet<FileId>,
     timers: TimerSet<FileId>,
 }
@@ -252,6 +256,7 @@ impl Durability {
             plans: BTreeMap::new(),
             collecting_files: BTreeSet::new(),
             queue: RepairQueue::default(),
+            retention_queue: RetentionQueue::default(),
             reachability: ReachabilityTable::default(),
             refusals: RefusalHistory::default(),
             last_unready_time: now,

@@ -32,10 +32,12 @@ pub(super) struct RepairQueue {
     waiting_files: BTreeMap<Risk, BTreeSet<(QueuePosition, FileId)>>,
 }
 
+const MAX_SLOT_COUNT: usize = 8;
+
 /// Bounds the traffic that one lost device causes. The transfers of higher risks count toward each bound.
 fn get_slot_count(risk: Risk) -> usize {
     match risk {
-        Risk::SingleCopy | Risk::MissingCopy | Risk::Handover => 8,
+        Risk::SingleCopy | Risk::MissingCopy | Risk::Handover => MAX_SLOT_COUNT,
         Risk::WeakHolders => 4,
         Risk::SurplusPin | Risk::None => 2,
     }
@@ -73,6 +75,12 @@ impl RepairQueue {
         self.remove_file(file_id);
         self.slots.insert(file_id, Slot { risk, is_transferring: false });
         Some(file_id)
+    }
+
+    /// As [`Self::admit_file`], but all work shares the slots that the transfers of `higher` leave, and at least one.
+    pub fn admit_file_below(&mut self, higher: &Self) -> Option<FileId> {
+        let transfer_count = higher.slots.values().filter(|slot| slot.is_transferring).count();
+        (self.slots.is_empty() || self.slots.len() + transfer_count < MAX_SLOT_COUNT).then(|| self.admit_file())?
     }
 
     pub fn set_transferring(&mut self, file_id: FileId, is_transferring: bool) {
@@ -118,6 +126,17 @@ mod tests {
         enqueue_file(&mut queue, 2, Risk::SingleCopy, 0, 9);
         enqueue_file(&mut queue, 3, Risk::SingleCopy, 0, 5);
         assert_eq!(admit_files(&mut queue), [3, 2, 1, 0].map(build_file_id));
+    }
+
+    #[test]
+    fn lower_queue_gets_the_slots_that_transfers_leave_and_at_least_one() {
+        for (transfer_count, expected_count) in [(0, 8), (3, 5), (8, 1)] {
+            let (mut higher, mut lower) = (RepairQueue::default(), RepairQueue::default());
+            (0..transfer_count).for_each(|number| enqueue_file(&mut higher, number, Risk::SingleCopy, 0, 1));
+            admit_files(&mut higher).into_iter().for_each(|file_id| higher.set_transferring(file_id, true));
+            (10..30).for_each(|number| enqueue_file(&mut lower, number, Risk::SingleCopy, 0, 1));
+            assert_eq!(std::iter::from_fn(|| lower.admit_file_below(&higher)).count(), expected_count);
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ mod retained_pins;
 mod withheld_keys;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,11 +37,11 @@ use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
 use self::origin_record::OriginRecord;
 use self::registers::RegisterPublisher;
-pub use self::retained_pins::{RetainedPinAction, RetainedPinTask};
 use self::writer::Writer;
 pub use crate::durability::{
-    Backlog, CopyLocation, FileDurability, LocalCopy, OutputState, RecoverableFile, RetainedFile, Settings, ShareState,
-    ShareStatus, SpaceLease, SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
+    Backlog, CopyLocation, FileDurability, LocalCopy, OutputState, RecoverableFile, RetainedFile, RetainedPin,
+    RetainedPinAction, RetainedPinTask, Settings, ShareState, ShareStatus, SpaceLease, SpacePurpose, StorageStatus,
+    StoredCopyInfo, StoredState, VolumeSpace,
 };
 use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};
@@ -254,6 +254,13 @@ impl Replica {
     /// Must be called at [`Self::get_next_deadline`] or soon after. Further calls are harmless.
     pub fn handle_tick(&mut self, now: Duration) {
         self.advance_clock(now);
+        self.advance_state();
+    }
+
+    /// See [`Synchronizer::start_catch_up`].
+    pub fn start_catch_up(&mut self, peers: &BTreeSet<DeviceId>, now: Duration) {
+        self.advance_clock(now);
+        self.core.synchronizer.start_catch_up(peers, self.core.sync_time);
         self.advance_state();
     }
 

@@ -1,48 +1,108 @@
 //! Selects the pins of retracted files that need further holders.
+//!
+//! The driver calls [`Replica::review_retained_pins`] every few seconds, and runs each task that
+//! [`Replica::start_retained_pin_task`] returns after a review or a notification.
 
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileRef;
 
-use super::Replica;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RetainedPinAction {
-    /// Another pin was announced after the retraction. The log forgets it when its device is removed.
-    RecordHolders,
-    /// Another holder is gone, or none is known.
-    Repair,
-    /// This device's pin is to end.
-    Handover,
-    /// This device's copy is damaged or lost, so another holder has to repair the file.
-    ReportLoss,
-    /// As `ReportLoss`, but a drain waits for the copy, whose drive may return. The pin ends once it has been replaced.
-    ReleaseInaccessible,
-}
-
-pub struct RetainedPinTask {
-    pub file_id: FileId,
-    /// The other devices that had a pin, and that are neither removed nor overdue.
-    pub holders: Vec<DeviceId>,
-    pub action: RetainedPinAction,
-}
+use super::{Replica, RetainedPin, RetainedPinAction, RetainedPinTask};
+use crate::sync::SyncState;
 
 impl Replica {
+    /// Queues the tasks that are due. Takes time proportional to the number of local copies.
+    pub fn review_retained_pins(&mut self, now: Duration) {
+        self.handle_tick(now);
+        if self.core.synchronizer.get_request_state() == SyncState::Ready && !self.is_removed() {
+            let tasks = self.list_retained_pin_tasks();
+            self.durability.retention_queue.replace_tasks(&tasks, self.core.now);
+        }
+    }
+
+    /// Exactly one [`Self::finish_retained_pin_task`] has to follow each task.
+    pub fn start_retained_pin_task(&mut self) -> Option<RetainedPinTask> {
+        loop {
+            let (pin, action) = self.durability.admit_retention_task()?;
+            match self.get_retained_pin_task(pin) {
+                Some(task) if task.action == action => return Some(task),
+                Some(_) => self.durability.retention_queue.finish_task(pin, false, self.core.now),
+                None => self.durability.retention_queue.remove_pin(pin),
+            }
+            self.is_notification_pending = true;
+        }
+    }
+
+    pub fn finish_retained_pin_task(&mut self, task: &RetainedPinTask, has_succeeded: bool, now: Duration) {
+        let now = self.advance_clock(now);
+        match (task.pin, task.action, has_succeeded) {
+            (RetainedPin::Forgotten(file_ref), _, true) => self.durability.remove_forgotten_pin(file_ref),
+            // A lack of space then selects further pins.
+            (RetainedPin::Recorded(file_id), RetainedPinAction::Handover, false) => {
+                self.durability.copies.record_blocked_release(file_id)
+            }
+            _ => {}
+        }
+        self.durability.retention_queue.finish_task(task.pin, has_succeeded, now);
+        self.is_notification_pending = true;
+        self.advance_state();
+    }
+
+    /// Queues the replacement of the copy that `reporter_id` has lost, unless the file has enough pins without it.
+    pub fn record_loss_report(&mut self, file_id: FileId, reporter_id: DeviceId, now: Duration) {
+        let (now, pin) = (self.advance_clock(now), RetainedPin::Recorded(file_id));
+        // Two holders that have both lost their copies would otherwise end each other's delays.
+        if !self.has_complete_pin(file_id) {
+            return;
+        }
+        self.durability.retention_queue.add_report(pin, reporter_id);
+        match self.get_retained_pin_task(pin) {
+            Some(task) => self.durability.retention_queue.enqueue_task(&task, now),
+            None => self.durability.retention_queue.remove_report(pin, reporter_id),
+        }
+        self.is_notification_pending = true;
+        self.advance_state();
+    }
+
+    /// Returns whether this device has replaced the reported copy and still has its own, or `None` while it tries.
+    pub fn poll_loss_report(&self, file_id: FileId, reporter_id: DeviceId) -> Option<bool> {
+        let (queue, pin) = (&self.durability.retention_queue, RetainedPin::Recorded(file_id));
+        let has_pin = self.has_complete_pin(file_id);
+        if has_pin && queue.has_report(pin, reporter_id) {
+            queue.has_failed(pin).then_some(false)
+        } else {
+            Some(has_pin)
+        }
+    }
+
+    fn has_complete_pin(&self, file_id: FileId) -> bool {
+        self.durability.copies.get_copy(file_id).is_some_and(|copy| copy.is_pinned() && copy.is_complete())
+    }
+
     /// Takes time proportional to the number of local copies.
     pub fn list_retained_pin_tasks(&self) -> Vec<RetainedPinTask> {
         let copies = self.durability.copies.iter_copies().filter(|(_, copy)| copy.retention().is_some());
-        copies.filter_map(|(file_id, _)| self.get_retained_pin_task(file_id, None)).collect()
+        let pins = copies.map(|(file_id, _)| RetainedPin::Recorded(file_id));
+        let pins = pins.chain(self.durability.iter_forgotten_pins().map(RetainedPin::Forgotten));
+        pins.filter_map(|pin| self.get_retained_pin_task(pin)).collect()
     }
 
-    /// `lost_holder` has reported the loss of its copy.
-    pub fn get_retained_pin_task(&self, file_id: FileId, lost_holder: Option<DeviceId>) -> Option<RetainedPinTask> {
+    pub fn get_retained_pin_task(&self, pin: RetainedPin) -> Option<RetainedPinTask> {
         let (log, own_id) = (&self.core.log, self.core.device_id);
+        let file_id = match pin {
+            RetainedPin::Recorded(file_id) => file_id,
+            RetainedPin::Forgotten(file_ref) => {
+                let mut holders = log.list_retracted_pinners(file_ref);
+                holders.retain(|&holder| holder != own_id);
+                return Some(RetainedPinTask { pin, action: RetainedPinAction::ReportLoss, holders, size_bytes: None });
+            }
+        };
         let copy = self.durability.copies.get_copy(file_id).filter(|copy| copy.is_pinned())?;
         copy.retention().filter(|_| log.is_validly_retracted(file_id))?;
         let is_present = |&holder: &DeviceId| {
             holder != own_id
-                && Some(holder) != lost_holder
+                && !self.durability.retention_queue.has_report(pin, holder)
                 && log.is_current(holder)
                 && !self.durability.is_absent(holder)
         };
@@ -51,7 +111,9 @@ impl Replica {
         holders.retain(is_present);
         holders.sort();
         holders.dedup();
-        let is_cancelled_share = copy.record().is_unsaved_share && holders.is_empty() && lost_holder.is_none();
+        let is_cancelled_share = copy.record().is_unsaved_share
+            && holders.is_empty()
+            && !self.durability.retention_queue.has_any_report(pin);
         let action = if !copy.is_complete() && copy.is_inaccessible && self.durability.is_draining() {
             RetainedPinAction::ReleaseInaccessible
         } else if !copy.is_complete() {
@@ -65,32 +127,12 @@ impl Replica {
         } else {
             return None;
         };
-        Some(RetainedPinTask { file_id, holders, action })
+        Some(RetainedPinTask { pin, action, holders, size_bytes: Some(copy.size_bytes()) })
     }
 
     /// Whether a drain or a lack of space ends the pin of the retracted `file_id`. No other holder may count on it then.
     pub fn is_releasing_retained_pin(&self, file_id: FileId) -> bool {
         self.durability.is_draining() || self.durability.copies.is_excess_pin(file_id)
-    }
-
-    /// Records a failed handover of the retracted `file_id`, so that a lack of space selects further pins.
-    pub fn record_blocked_handover(&mut self, file_id: FileId) {
-        self.durability.copies.record_blocked_release(file_id);
-    }
-
-    /// Returns the pins that this device has lost together with their records, each with the other holders.
-    pub fn list_forgotten_pins(&self) -> Vec<(FileRef, Vec<DeviceId>)> {
-        let list_holders = |file_ref| {
-            let mut holders = self.core.log.list_retracted_pinners(file_ref);
-            holders.retain(|&holder| holder != self.core.device_id);
-            (file_ref, holders)
-        };
-        self.durability.iter_forgotten_pins().map(list_holders).collect()
-    }
-
-    /// Call it once the loss is reported, or no holder is left to receive the report.
-    pub fn remove_forgotten_pin(&mut self, file_ref: FileRef) {
-        self.durability.remove_forgotten_pin(file_ref);
     }
 
     /// Returns the local copy in its grace period that has `file_ref`. Takes time proportional to the number of copies.

@@ -39,7 +39,7 @@ pub use message::{EncodedEntry, PushedEntry, ShortId, SyncMessage};
 pub use peers::{Presence, SiteId};
 pub use quorum::IndexOrigin;
 pub(crate) use synchronizer::Readiness;
-pub use synchronizer::Synchronizer;
+pub use synchronizer::{CATCH_UP_TIMEOUT, Synchronizer};
 
 /// Read access to the entries that were passed to [`Synchronizer::insert_entry`].
 pub trait EntryReader {
@@ -56,7 +56,7 @@ impl EntryReader for Log {
 /// Selects how an entry is propagated. It must be a function of the entry alone, the same in every software version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EntryClass {
-    /// Reconciled before all other entries: `Genesis`, `Admit`, `Remove`, `Rekey`, `DeviceInfo` and `Finalize`.
+    /// Reconciled before all other entries, because those depend on them.
     Membership,
     /// Flooded inside a site without a preceding announcement: `Offer`, `Abandon`, `Share`, `Grant` and `Retract`.
     Urgent,

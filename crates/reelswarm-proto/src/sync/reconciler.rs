@@ -121,6 +121,10 @@ impl Reconciler {
         (0..SUPPRESSING_ENTRY_COUNT).for_each(|_| self.record_arrival(Some(site), peers));
     }
 
+    pub fn has_peer(&self, peer: DeviceId) -> bool {
+        self.sessions.contains_key(&peer) || self.candidates.contains_key(&peer)
+    }
+
     pub fn clear_candidates(&mut self) {
         self.candidates.clear();
     }

@@ -153,9 +153,10 @@ fn admins_that_cannot_reach_each_other_do_not_both_remove_a_holder() {
     let workspace = Workspace::new();
     let [mut admin, mut bob, mut dave] = start_holders(&workspace);
     let mut second_admin = workspace.add_node("second", &admin, &["second", "--admin"]);
-    second_admin.run_json(&["drain"]);
-    wait_for_equal_indexes(&[&admin, &second_admin, &bob, &dave]);
-    // To each side of a partition, the other side is off.
+    let voter = workspace.add_node("voter", &admin, &["voter"]);
+    [&second_admin, &voter].into_iter().for_each(|node| drop(node.run_json(&["drain"])));
+    wait_for_equal_indexes(&[&admin, &second_admin, &bob, &dave, &voter]);
+    // To each side of a partition, the other side is off. `voter` gives both sides a quorum.
     [&mut admin, &mut bob].into_iter().for_each(Node::stop_daemon);
     second_admin.run_command(&["remove", "bob"]).expect_failure(1, "devices of admins: \"admin\"");
     [&mut admin, &mut bob].into_iter().for_each(Node::start_daemon);

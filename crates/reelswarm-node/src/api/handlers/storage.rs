@@ -1,7 +1,6 @@
 //! Operations on this device's stored copies.
 
 use reelswarm_proto::replica::RetainedPinAction;
-use reelswarm_proto::version::WIRE_VERSION;
 
 use super::fetching::resolve_output_path;
 use crate::api::Services;
@@ -76,11 +75,13 @@ pub async fn get_drain_status(services: &Services, request: GetDrainStatus) -> R
 }
 
 /// Earlier releases can neither take nor confirm the pin of a retracted file.
+const RETAINED_PIN_WIRE_VERSION: u16 = 4;
+
 fn describe_missing_upgrades(services: &Services) -> Option<String> {
     let tasks = services.control.read_replica(|replica| replica.list_retained_pin_tasks());
     let file_count = tasks.iter().filter(|task| task.action == RetainedPinAction::Handover).count();
     let mut devices = services.fleet.list_outdated_devices();
-    devices.retain(|outdated| outdated.wire_version < WIRE_VERSION);
+    devices.retain(|outdated| outdated.wire_version < RETAINED_PIN_WIRE_VERSION);
     (file_count > 0 && !devices.is_empty()).then(|| {
         format!(
             "Each of its retracted files ({file_count}) needs two other machines that have room and run this release; if \

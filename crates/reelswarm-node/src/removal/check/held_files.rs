@@ -47,12 +47,33 @@ async fn ask_device(control: &Control, transport: &Transport, device_id: DeviceI
     Answer::RecoverablePins { file_ids, is_complete }
 }
 
+/// What the devices of a removal have said about their stores.
+pub(super) struct TargetAnswers {
+    transport: Transport,
+    answers: Vec<(Answer, DeviceId)>,
+}
+
+impl TargetAnswers {
+    pub fn list_answering_devices(&self) -> BTreeSet<DeviceId> {
+        self.answers.iter().filter(|(answer, _)| matches!(answer, Answer::Inventory(_))).map(|&(_, id)| id).collect()
+    }
+}
+
+pub(super) async fn ask_targets(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Result<TargetAnswers, String> {
+    let transport = control.0.transport.get().and_then(WeakTransport::upgrade).ok_or("the daemon is not connected")?;
+    let queries = Vec::from_iter(removed_ids.iter().map(|&device_id| ask_device(control, &transport, device_id)));
+    let answers = join_all(queries).await.into_iter().zip(removed_ids.iter().copied()).collect();
+    Ok(TargetAnswers { transport, answers })
+}
+
 /// Fails with the reason to refuse the removal.
-pub(crate) async fn list_held_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Result<HeldFiles, String> {
-    let transport = &control.0.transport.get().and_then(WeakTransport::upgrade).ok_or("the daemon is not connected")?;
+pub(super) async fn list_held_files(
+    control: &Control,
+    removed_ids: &BTreeSet<DeviceId>,
+    TargetAnswers { transport, answers }: TargetAnswers,
+) -> Result<HeldFiles, String> {
     let (mut held_ids, mut file_ids, mut silent_ids) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    let queries = Vec::from_iter(removed_ids.iter().map(|&device_id| ask_device(control, transport, device_id)));
-    for (answer, &device_id) in join_all(queries).await.into_iter().zip(removed_ids) {
+    for (answer, device_id) in answers {
         match answer {
             Answer::Inventory(inventory) => {
                 held_ids.extend(inventory.iter_items().map(|item| item.file_id));
@@ -90,7 +111,7 @@ pub(crate) async fn list_held_files(control: &Control, removed_ids: &BTreeSet<De
         let mut file_refs = control.read_log(|log| log.list_retracted_pins(device_id));
         file_ids.iter().for_each(|&file_id| _ = file_refs.remove(&FileRef::new(file_id)));
         remove_expired_files(control, device_id, &mut file_refs, removed_ids).await.map_err(describe_error)?;
-        file_ids.extend(resolve_references(control, transport, &mut file_refs, removed_ids).await);
+        file_ids.extend(resolve_references(control, &transport, &mut file_refs, removed_ids).await);
         if !file_refs.is_empty() {
             return Err(format!(
                 "a device to be removed does not answer, and may have the last copy of retracted files ({}) that no \

@@ -3,19 +3,20 @@
 //! Only answers to this check count. The log also lists holders that have died, and a partition looks healthy at first.
 
 mod held_files;
+mod quorum;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log, Payload, RemovalTarget};
+use reelswarm_log::{FileState, Log, RemovalTarget};
 use tokio::time::timeout;
 
-use self::held_files::{HeldFiles, list_held_files};
+use self::held_files::{HeldFiles, ask_targets, list_held_files};
+use self::quorum::{catch_up, check_admin_majority, find_quorum};
 use crate::control::Control;
 use crate::error::NodeError;
 use crate::fleet::{NamedDevice, list_admin_devices, name_devices};
-use crate::replica::NodeState;
 use crate::retention::RecoverySearch;
 use crate::rpc::{ping_device, ping_devices};
 use crate::sharing::KeySurvey;
@@ -26,8 +27,6 @@ use crate::transport::WeakTransport;
 const MAX_NAMED_COUNT: usize = 10;
 /// The withdrawal of a refused removal continues in the background after this time.
 const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_secs(2);
-/// How long an isolated device that reaches another one may take to become ready.
-const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(10);
 
 /// The witnesses, on which a removal relies, or else the reason to refuse it.
 type CheckResult = Result<BTreeSet<DeviceId>, String>;
@@ -41,21 +40,20 @@ impl Control {
         removed_ids: &BTreeSet<DeviceId>,
     ) -> Result<(), NodeError> {
         let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
-        // A peer that answers can be as stale as this device, and the checks cover only the files of the index.
-        let is_ready = self.get_state() == NodeState::Ready
-            || (probe_group(self).await && timeout(MAX_CATCH_UP_WAIT, self.wait_until_ready()).await.is_ok());
-        let (is_connected, pending_ids, held_files) = tokio::join!(
-            async { is_ready && probe_group(self).await },
+        let (voter_ids, pending_ids, answers) = tokio::join!(
+            find_quorum(self, removed_ids),
             self.announce_removal(removed_ids, informed_ids.clone(), false),
-            list_held_files(self, removed_ids)
+            ask_targets(self, removed_ids)
         );
-        let mut excluded_ids = removed_ids | &pending_ids;
-        let mut problems = Vec::from_iter((!is_connected).then(|| {
-            "too few devices answer, so this device cannot tell which files the removal would lose; connect it to the \
-             group and try again"
-                .to_owned()
-        }));
-        let HeldFiles { file_ids, silent_ids } = held_files.unwrap_or_else(|problem| {
+        let (mut excluded_ids, is_connected) = (removed_ids | &pending_ids, voter_ids.is_ok());
+        let held_files = async {
+            let (voter_ids, answers) = (voter_ids?, answers?);
+            // The checks cover only the files of the index.
+            catch_up(self, &voter_ids | &answers.list_answering_devices()).await?;
+            list_held_files(self, removed_ids, answers).await
+        };
+        let mut problems = Vec::new();
+        let HeldFiles { file_ids, silent_ids } = held_files.await.unwrap_or_else(|problem| {
             problems.push(problem);
             HeldFiles::default()
         });
@@ -116,50 +114,8 @@ pub(crate) fn is_kept(state: FileState) -> bool {
     state == FileState::Live || state.is_restorable()
 }
 
-/// Returns whether any other current device answers.
-async fn probe_group(control: &Control) -> bool {
-    let device_ids = BTreeSet::from_iter(control.list_current_devices());
-    !ping_devices(control, device_ids, |_, answering_ids| answering_ids.is_empty()).await.is_empty()
-}
-
 async fn do_all_answer(control: &Control, device_ids: &[DeviceId]) -> bool {
     ping_devices(control, device_ids.iter().copied().collect(), |_, _| true).await.len() == device_ids.len()
-}
-
-/// Fails unless a majority of the admins' devices answers. A silent target may be running beyond a partition, where
-/// another admin relies on it to remove this removal's witnesses. Only one side has a majority. The targets
-/// count among the admins, so that both sides count in the same set. If all the admins' devices that stay answer, none
-/// of them is on the other side, so a dead founder can be removed by the only other admin.
-async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
-    let (admin_ids, own_id) = (BTreeSet::from_iter(list_admin_devices(control)), control.device_id());
-    // It decides a tie, and is the founder's device while that is current.
-    let senior_id = control.read_log(|log| admin_ids.iter().copied().min_by_key(|&id| !is_founding_device(log, id)));
-    let is_majority = |answering_ids: &BTreeSet<DeviceId>| {
-        let has_senior = senior_id.is_some_and(|id| id == own_id || answering_ids.contains(&id));
-        let has_all_remaining = admin_ids.difference(removed_ids).all(|id| *id == own_id || answering_ids.contains(id));
-        has_all_remaining || 2 * (answering_ids.len() + 1) + usize::from(has_senior) > admin_ids.len()
-    };
-    let answering_ids = ping_devices(control, admin_ids.clone(), |_, answering_ids| !is_majority(answering_ids)).await;
-    if is_majority(&answering_ids) {
-        return Ok(answering_ids);
-    }
-    control.read_log(|log| {
-        let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id && !removed_ids.contains(&id));
-        let devices = Vec::from_iter(silent_ids.map(|&id| NamedDevice::new(log, id)));
-        Err(format!(
-            "a device to be removed does not answer, and an admin beyond a network partition may be removing the other \
-         holders of its files; start that device, or more of these devices of admins: {}",
-            name_devices(devices.iter())
-        ))
-    })
-}
-
-/// Only that device has invited itself.
-fn is_founding_device(log: &Log, device_id: DeviceId) -> bool {
-    let mut payloads = log.list_admission_chain(device_id).into_iter().filter_map(|entry| entry.decode_payload());
-    payloads.any(|payload| {
-        matches!(payload, Payload::Admit(admit) if [admit.request.device_id, admit.request.inviter] == [device_id; 2])
-    })
 }
 
 fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -> Option<String> {
@@ -248,8 +204,9 @@ async fn check_retracted_keys(
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> CheckResult {
-    if find_lost_keys(control, KeySurvey::for_epochs(control), removed_ids, excluded_ids).await.groups.is_empty() {
-        return Ok(BTreeSet::new());
+    let epochs = find_lost_keys(control, KeySurvey::for_epochs(control), removed_ids, excluded_ids).await;
+    if epochs.groups.is_empty() {
+        return Ok(epochs.reachable_ids);
     }
     let transport = control.0.transport.get().and_then(WeakTransport::upgrade).ok_or("the daemon is not connected")?;
     let files = RecoverySearch::new(control.clone(), transport, false).list_file_entries().await;

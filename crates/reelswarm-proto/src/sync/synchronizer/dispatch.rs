@@ -51,6 +51,7 @@ impl Synchronizer {
                 ) {
                     self.record_reply(peer);
                     self.compare_roots(peer, summary, is_neighbour);
+                    self.schedule_catch_up(peer, summary);
                 }
             }
             SyncMessage::Unsubscribe => self.neighbours.remove_subscriber(peer),

@@ -1,6 +1,7 @@
 //! The state of synchronization, and the inputs that mirror the log.
 
 mod backlog;
+mod catch_up;
 mod dispatch;
 mod readiness;
 
@@ -10,6 +11,8 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, Digest};
 use reelswarm_log::{Charge, EntryId};
 
+pub use self::catch_up::CATCH_UP_TIMEOUT;
+use self::catch_up::CatchUp;
 pub(crate) use self::readiness::Readiness;
 use self::readiness::{MINORITY_TIMEOUT, PartialReconciliations};
 use super::gossip::Gossip;
@@ -76,6 +79,7 @@ pub struct Synchronizer {
     quorum_deadline: Option<Duration>,
     is_resuming: bool,
     partial_reconciliations: PartialReconciliations,
+    catch_up: CatchUp,
     has_unannounced_entries: bool,
     isolation_deadline: Duration,
     gossip_settling_deadline: Duration,
@@ -110,6 +114,7 @@ impl Synchronizer {
             quorum_deadline: Some(now + MINORITY_TIMEOUT),
             is_resuming: false,
             partial_reconciliations: PartialReconciliations::default(),
+            catch_up: CatchUp::default(),
             has_unannounced_entries: false,
             isolation_deadline: now + ISOLATION_TIMEOUT,
             gossip_settling_deadline: now,
@@ -163,6 +168,7 @@ impl Synchronizer {
     pub fn remove_device(&mut self, device: DeviceId) {
         self.handle_disconnect(device, self.now);
         self.peers.remove_device(device);
+        self.catch_up.remove_peer(device);
     }
 
     /// Reports an entry that the log has stored. Repeated calls for one entry have no effect.
@@ -303,6 +309,7 @@ impl Synchronizer {
         let (summary, needs_ready_peer) = (self.summarize_set(), self.needs_ready_peer());
         self.neighbours.is_backlog_queued = self.has_backlog();
         self.neighbours.poll_timers(summary, needs_ready_peer, &mut self.peers, &mut self.outbox, now);
+        self.poll_catch_up(summary);
         self.relay.poll_queues(reader, &mut self.peers, &mut self.outbox, now);
         self.gossip.flush_queues(reader, &self.neighbours, &self.peers, &mut self.outbox, now);
         self.pulls.poll_requests(&self.peers, &mut self.outbox, now);

@@ -46,6 +46,7 @@ pub(crate) struct Readiness {
     is_resuming: bool,
     has_reached_group: bool,
     is_propagated: bool,
+    is_caught_up: bool,
 }
 
 impl Synchronizer {
@@ -56,6 +57,7 @@ impl Synchronizer {
             is_resuming: self.is_resuming,
             has_reached_group: self.has_reached_group(),
             is_propagated: self.is_propagated(),
+            is_caught_up: self.is_caught_up(),
         }
     }
 
@@ -189,6 +191,7 @@ impl Synchronizer {
 
     /// Records that this device has all entries that it takes from `peer`.
     fn record_reconciliation(&mut self, peer: DeviceId, summary: Option<SetSummary>, has_refusals: bool) {
+        self.catch_up.record_reconciliation(peer);
         if self.is_up_to_date() {
             return;
         }

@@ -276,3 +276,31 @@ fn entry_is_propagated_only_once_another_device_has_it() {
     cluster.run_until(15, |cluster| cluster.nodes[0].synchronizer.is_propagated());
     assert!(cluster.nodes[1..].iter().any(|node| node.entries.contains_key(&entry_id)));
 }
+
+#[test]
+fn catch_up_ends_only_with_the_entries_of_each_requested_peer() {
+    for rng_seed in 0..10 {
+        let mut cluster = Cluster::new(60, 3, rng_seed);
+        cluster.advance_seconds(10);
+        cluster.is_blocked = |first, second| first % 3 != second % 3;
+        let entry_ids = [1, 2].map(|node_index| cluster.publish_entry(node_index, Urgent));
+        cluster.advance_seconds(20);
+        cluster.nodes[0].synchronizer.start_catch_up(&(1..40).map(get_device_id).collect(), cluster.now);
+        cluster.advance_seconds(3);
+        assert!(!cluster.nodes[0].synchronizer.is_caught_up(), "rng_seed={rng_seed}");
+        cluster.is_blocked = |_, _| false;
+        cluster.run_until(25, |cluster| cluster.nodes[0].synchronizer.is_caught_up());
+        assert!(entry_ids.iter().all(|id| cluster.nodes[0].entries.contains_key(id)), "rng_seed={rng_seed}");
+    }
+}
+
+#[test]
+fn removal_needs_a_quorum_unless_only_its_targets_are_silent() {
+    let cluster = Cluster::new(6, 1, 1);
+    let has_quorum = |answering: &[usize], removed: &[usize]| {
+        let [answering, removed] = [answering, removed].map(|indexes| indexes.iter().copied().map(get_device_id));
+        cluster.nodes[0].synchronizer.has_removal_quorum(&answering.collect(), &removed.collect(), get_device_id(5))
+    };
+    assert!(has_quorum(&[1, 2, 3], &[4]) && has_quorum(&[1, 5], &[4]) && has_quorum(&[1], &[2, 3, 4, 5]));
+    assert!(!has_quorum(&[1, 2], &[4]) && !has_quorum(&[5], &[5]) && !has_quorum(&[], &[1, 2, 3, 4, 5]));
+}
