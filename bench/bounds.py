@@ -6,7 +6,6 @@
   gossip take no time.
 - A disk is a link that carries one write and one read. Links overlap, so the one that finishes last is the bound.
 - A sharer's uplink stops while it sleeps.
-- No crowd is faster than its max-min fair share of the uplinks of all nodes, idle ones included.
 
 A bound is 0 when no link on the way has a rate limit.
 """
@@ -144,8 +143,6 @@ def compute_bounds(studio: Studio) -> list[dict[int, float]]:
     # The key of a load is the index of its share, and on a shared medium also the member that sends or receives.
     loads: dict[Hop, dict[tuple[int, int], Load]] = defaultdict(dict)
     fetch_loads: dict[tuple[int, int], list[tuple[Hop, tuple[int, int]]]] = defaultdict(list)
-    total_up_mbit_s = sum(link.up_mbit_s or math.inf for site in studio.sites for link in site.node_links)
-    bounds_s = []
     for share_index, share in enumerate(studio.shares):
         paths, sharer_hops = list_limited_hops(studio, routes, share), routes.list_up_hops(share.sharer)
         for node, arrival_s in sorted(share.arrivals_s.items(), key=lambda item: item[1]):
@@ -155,18 +152,15 @@ def compute_bounds(studio: Studio) -> list[dict[int, float]]:
                 duration_s = compute_transfer_s(share.size_bytes, hop.mbit_s, studio.goodput_ratio)
                 loads[hop].setdefault(key, Load(max(arrival_s, share.start_s), duration_s, share.priority))
                 fetch_loads[share_index, node].append((hop, key))
-        rates = [min((hop.mbit_s for hop in hops), default=math.inf) for hops in paths.values()]
-        supply_s = compute_transfer_s(
-            share.size_bytes, compute_fair_share(total_up_mbit_s, rates), studio.goodput_ratio
-        )
-        bounds_s.append(dict.fromkeys(share.arrivals_s, supply_s))
     for index, sleep in enumerate(sleep for sleep in studio.sleeps if sleep.host_index in sharers):
         loads[routes.list_up_hops(sleep.host_index)[0]][-1, index] = Load(sleep.start_s, sleep.duration_s, math.inf)
     finish_times_s = {hop: compute_finish_times_s(link_loads) for hop, link_loads in loads.items()}
+    bounds_s = [dict.fromkeys(share.arrivals_s, 0.0) for share in studio.shares]
     for (share_index, node), keys in fetch_loads.items():
         share = studio.shares[share_index]
-        bound_s = max(finish_times_s[hop][key] for hop, key in keys) - max(share.arrivals_s[node], share.start_s)
-        bounds_s[share_index][node] = max(bounds_s[share_index][node], bound_s)
+        bounds_s[share_index][node] = max(finish_times_s[hop][key] for hop, key in keys) - max(
+            share.arrivals_s[node], share.start_s
+        )
     return bounds_s
 
 
@@ -186,8 +180,18 @@ def compute_fetcher_bounds(
     disks_mib_s: Mapping[int, float] | None = None,
     goodput_ratio: float = TCP_GOODPUT_RATIO,
 ) -> dict[Host, float]:
-    """Returns the bounds of one share on idle links. `disks_mib_s` is keyed by host index."""
+    """Returns the bounds of one share on idle links. `disks_mib_s` is keyed by host index.
+
+    Unlike `compute_bounds`, it also limits each fetcher to its max-min fair share of the uplinks of all nodes, for
+    crowds in which most machines have slow uplinks.
+    """
     share = PlannedShare(sharer.index, size_bytes, 0, {host.index: 0 for host in fetchers})
     studio = Studio(sites, [share], [*site_pairs], disks_mib_s=dict(disks_mib_s or {}), goodput_ratio=goodput_ratio)
     [bounds_s] = compute_bounds(studio)
-    return {host: bounds_s[host.index] for host in fetchers}
+    total_up_mbit_s = sum(link.up_mbit_s or math.inf for site in sites for link in site.node_links)
+    rates = [
+        compute_transfer_s(size_bytes, 1, goodput_ratio) / bound_s if bound_s else math.inf
+        for bound_s in bounds_s.values()
+    ]
+    supply_s = compute_transfer_s(size_bytes, compute_fair_share(total_up_mbit_s, rates), goodput_ratio)
+    return {host: max(bounds_s[host.index], supply_s) for host in fetchers}

@@ -4,6 +4,7 @@ Seeds below 100 are for tuning, and those from 1,000 are held out. Rates are mul
 Each feature has its own random numbers, so a studio without one feature keeps most of the others.
 """
 
+import dataclasses
 import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -19,8 +20,9 @@ CUT_PRIORITY = 10
 CUT_START = 0.2
 # From each site to the core, so round trips between sites are 15 to 160 ms.
 SITE_DELAY_RANGE_MS = (3.75, 40)
-# The queues of switch uplinks.
+# The queues of switch uplinks and ports. At scaled-down rates, a port still holds some tens of packets.
 BUFFERS_MS = (2, 3, 5, 20)
+MIN_PORT_BUFFER_BYTES = 64 << 10
 # 300 shares an hour on 2,000 machines, in the 502 s that 60 GB take at 1 Gbit/s.
 OTHER_SHARES_PER_MACHINE = 1 / 48
 
@@ -71,9 +73,11 @@ class Draft:
 
 def add_access_switches(draft: Draft, rng: Random) -> None:
     """Half of the sites with three or more access switches have a second level, of two or three in each group."""
-    for site in draft.studio.sites:
+    for site_index, site in enumerate(draft.studio.sites):
         port_count, factors = rng.choice([(16, (2, 3, 4)), (24, (2, 4, 10)), (48, (4, 10, 20))])
         switch_count, buffer_ms = math.ceil(len(site.node_links) / port_count), rng.choice(BUFFERS_MS)
+        port_buffer_ms = max(buffer_ms, MIN_PORT_BUFFER_BYTES / (125 * draft.scale.node_mbit_s))
+        draft.studio.sites[site_index] = dataclasses.replace(site, port_buffer_ms=port_buffer_ms)
         parent_count = math.ceil(switch_count / 3) if switch_count >= 3 and rng.random() < 0.5 else 0
         for _ in range(parent_count):
             site.switches.append(Switch(draft.scale.create_link(rng.choice((4, 10, 10))), buffer_ms=buffer_ms))
@@ -141,7 +145,7 @@ def add_narrow_site_link(draft: Draft, rng: Random) -> None:
     studio = draft.studio
     index = max({*range(len(studio.sites))} - {studio.list_node_sites()[studio.shares[0].sharer]})
     site, wan = studio.sites[index], draft.scale.create_link(rng.uniform(0.4, 0.8))
-    studio.sites[index] = Site(wan, site.node_links, site.delay_ms, switches=site.switches)
+    studio.sites[index] = dataclasses.replace(site, wan=wan)
     draft.assign_class("narrow", studio.list_site_nodes(index), len(site.node_links), rng)
 
 

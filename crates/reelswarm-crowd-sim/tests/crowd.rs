@@ -2,8 +2,8 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use reelswarm_crowd_sim::plan::{DiskRates, LinkRates, Plan, Share, Site, SitePair};
-use reelswarm_crowd_sim::report::Report;
+use reelswarm_crowd_sim::plan::{DiskRates, LinkRates, Plan, RateLimits, Share, Site, SitePair, Switch};
+use reelswarm_crowd_sim::report::{LinkReport, Report};
 use reelswarm_crowd_sim::simulate_plan;
 
 const SIZE_BYTES: u64 = 8_000_000;
@@ -132,4 +132,88 @@ fn file_with_small_pieces_takes_the_link_from_one_with_large_pieces_and_a_lower_
     plan.shares.push(Share { size_bytes: 1000 << 20, priority: -5, start_s: 0.0, ..plan.shares[0].clone() });
     let duration_s = get_completion_s(&simulate_plan(&plan).unwrap(), 1) - start_s;
     assert!(duration_s < 1.5 * bound_s, "duration_s={duration_s}");
+}
+
+/// One site of six nodes at 6 Mbit/s. Node 0 shares with `fetchers`, and the first of them is the replica.
+fn create_site_plan(fetchers: &[usize], switches: Vec<Switch>) -> Plan {
+    let mut plan = create_plan_for(fetchers.iter().copied(), 1);
+    plan.sites.truncate(1);
+    (plan.sites[0].switches, plan.shares[0].replica) = (switches, Some(fetchers[0]));
+    plan.environment.allows_relays = false;
+    plan
+}
+
+fn create_switch(mbit_s: f64, nodes: &[usize], parent: Option<usize>) -> Switch {
+    let uplink = LinkRates { up_mbit_s: mbit_s, down_mbit_s: mbit_s };
+    Switch { uplink, nodes: nodes.to_vec(), parent, ..Switch::default() }
+}
+
+/// Returns the copies of the file on the uplink and the downlink of each switch.
+fn count_switch_copies(report: &Report) -> Vec<[usize; 2]> {
+    let count_copies = |link: LinkReport| link.carried_bytes / SIZE_BYTES as usize;
+    report.switch_links.iter().map(|links| links.map(count_copies)).collect()
+}
+
+#[test]
+fn piece_crosses_only_the_switches_between_two_nodes() {
+    let switches = vec![
+        create_switch(0.1, &[], None),
+        create_switch(6.0, &[0], Some(0)),
+        create_switch(2.0, &[], Some(0)),
+        create_switch(6.0, &[1], Some(2)),
+    ];
+    let report = simulate_plan(&create_site_plan(&[1], switches)).unwrap();
+    assert_eq!(count_switch_copies(&report), [[0, 0], [1, 0], [0, 1], [0, 1]]);
+    assert_eq!(report.shares[0].piece_counts, [(0, 1, report.shares[0].piece_count)]);
+    assert!((33.4..38.0).contains(&get_completion_s(&report, 1)), "{report:?}");
+}
+
+#[test]
+fn piece_crosses_a_shared_medium_twice_between_two_of_its_members() {
+    let medium = Switch { is_shared_medium: true, ..create_switch(4.0, &[0, 1], None) };
+    let report = simulate_plan(&create_site_plan(&[1], vec![medium])).unwrap();
+    assert_eq!(count_switch_copies(&report), [[0, 2]]);
+    assert!((33.4..40.0).contains(&get_completion_s(&report, 1)), "{report:?}");
+}
+
+#[test]
+fn shallow_queue_drops_packets_and_still_carries_its_rate() {
+    let switch = Switch { buffer_ms: 3.0, ..create_switch(2.0, &[1], None) };
+    let report = simulate_plan(&create_site_plan(&[1], vec![switch])).unwrap();
+    assert!(report.switch_links[0][1].drop_count > 0);
+    assert!((33.4..38.0).contains(&get_completion_s(&report, 1)), "{report:?}");
+}
+
+#[test]
+fn configured_limit_applies_to_sending_and_receiving_by_the_label_of_the_peer() {
+    for (node, label, expected_s) in [(0, 0, 32.0..36.0), (1, 0, 32.0..36.0), (1, 1, 11.0..14.0)] {
+        let mut plan = create_site_plan(&[1], Vec::new());
+        plan.rate_limits.insert(node, RateLimits { lan_mbit_s: 2.0, wan_mbit_s: 0.0 });
+        plan.site_labels.insert(1, label);
+        let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), 1);
+        assert!(expected_s.contains(&completion_s), "node={node} label={label} completion_s={completion_s}");
+    }
+}
+
+#[test]
+fn read_back_overlaps_the_transfer() {
+    let mut plan = create_site_plan(&[1], Vec::new());
+    plan.disks.insert(1, DiskRates { read_mbit_s: 2.0, write_mbit_s: 0.0 });
+    let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), 1);
+    assert!((32.0..34.0).contains(&completion_s), "completion_s={completion_s}");
+}
+
+#[test]
+fn partition_postpones_a_fetch_from_another_site() {
+    let mut plan = create_plan_for([6], 1);
+    plan.sites.truncate(2);
+    plan.partitions.push((1, 3.0, 10.0));
+    let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), 6);
+    assert!((21.0..35.0).contains(&completion_s), "completion_s={completion_s}");
+}
+
+#[test]
+fn switch_that_precedes_its_parent_is_refused() {
+    let error = simulate_plan(&create_site_plan(&[1], vec![create_switch(1.0, &[], Some(0))])).unwrap_err();
+    assert_eq!(error.to_string(), "switch 0 has parent Some(0), which does not precede it");
 }

@@ -11,7 +11,7 @@ pub struct Link {
     pub report: LinkReport,
     pub seconds_per_byte: f64,
     burst_s: f64,
-    buffer_s: f64,
+    pub buffer_s: f64,
     /// The time at which the bucket is empty.
     empty_s: f64,
 }
@@ -39,13 +39,9 @@ impl Link {
         self
     }
 
-    /// Returns by how much the queue exceeds its size, as a multiple of that size.
-    pub fn compute_excess_fraction(&self, now_s: f64) -> f64 {
-        ((self.empty_s - now_s) / self.buffer_s - 1.0).max(0.0)
-    }
-
-    pub fn is_full(&self, now_s: f64) -> bool {
-        self.empty_s > now_s + self.buffer_s
+    /// A batch enters the queue while that drains, so it needs at most half of the queue to be free.
+    pub fn has_room(&self, wire_bytes: usize, now_s: f64) -> bool {
+        self.empty_s + (wire_bytes as f64 * self.seconds_per_byte).min(self.buffer_s / 2.0) <= now_s + self.buffer_s
     }
 
     pub fn pause_queue(&mut self, duration_s: f64, now_s: f64) {

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 
 pub use self::endpoint::PeerEvent;
 use self::endpoint::{Context, Endpoint};
@@ -26,6 +27,8 @@ use crate::plan::{Environment, Plan};
 use crate::schedule::Schedule;
 use crate::to_duration;
 
+const GOSSIP_LINK_COUNT: usize = 12;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum NodeState {
     Awake,
@@ -37,7 +40,8 @@ pub enum NodeState {
 
 struct Host {
     state: NodeState,
-    accepts_connections: bool,
+    /// Behind a firewall: the only peers that reach it, over the links that it has opened for gossip.
+    gossip_peers: Option<Vec<usize>>,
     /// By peer.
     endpoints: Vec<Option<Box<Endpoint>>>,
 }
@@ -59,14 +63,18 @@ impl Network {
     pub fn new(plan: &Plan, group: &Arc<Group>, site_index: usize, first_node: usize, rng: &mut StdRng) -> Self {
         let create_host = |node| Host {
             state: NodeState::Awake,
-            accepts_connections: !plan.firewalled_nodes.contains(&node),
+            gossip_peers: plan
+                .firewalled_nodes
+                .contains(&node)
+                .then(|| (0..group.node_sites.len()).sample(rng, GOSSIP_LINK_COUNT)),
             endpoints: group.node_sites.iter().map(|_| None).collect(),
         };
+        let hosts = (first_node..).take(plan.sites[site_index].node_links.len()).map(create_host).collect();
         Self {
             router: Router::new(plan, group, site_index, first_node, rng),
             environment: plan.environment,
             first_node,
-            hosts: (first_node..).take(plan.sites[site_index].node_links.len()).map(create_host).collect(),
+            hosts,
             limiter: Limiter::new(plan, group),
             delayed_pieces: Schedule::default(),
             released_piece: None,
@@ -155,9 +163,10 @@ impl Network {
         let is_current = endpoint.is_some_and(|endpoint| endpoint.address == destination);
         let peer_nonce = endpoint.and_then(|endpoint| endpoint.peer_address.nonce);
         let is_acceptable = (is_current || destination.nonce.is_none()) && source.nonce >= peer_nonce;
+        let is_blocked = host.gossip_peers.as_ref().is_some_and(|peers| !peers.contains(&peer));
         match (packet.kind, host.state) {
             (PacketKind::Data, NodeState::Asleep) => return self.router.drop_packet(packet, now_s),
-            (PacketKind::Data, _) if !host.accepts_connections && endpoint.is_none() && destination.nonce.is_none() => {
+            (PacketKind::Data, _) if is_blocked && endpoint.is_none() && destination.nonce.is_none() => {
                 return self.router.drop_packet(packet, now_s);
             }
             (PacketKind::Data, NodeState::Awake) if is_acceptable && peer_nonce == source.nonce => {}

@@ -24,7 +24,6 @@ const MAX_BATCH_S: f64 = 0.005;
 const MIN_BATCH_LIMIT_BYTES: usize = 17 << 10;
 /// A full queue drops single segments. In a batch of this many, the others cause a fast retransmission.
 const MIN_RECOVERABLE_SEGMENT_COUNT: usize = 4;
-const MAX_SEGMENT_LOSS: f64 = 0.9;
 
 /// The path from this site to one site.
 struct Path {
@@ -155,6 +154,8 @@ impl Router {
         let is_bulk = batch.is_some_and(|batch| batch.delivery_state.is_some());
         let payload_bytes = batch.map_or(0, |batch| batch.range.len());
         let segment_count = if is_bulk { payload_bytes.div_ceil(self.environment.segment_bytes) } else { 1 };
+        let wire_bytes = payload_bytes + segment_count * HEADER_BYTES;
+        let required_bytes = if self.environment.drops_messages { 0 } else { wire_bytes };
         let destination_site = self.group.node_sites[packet.destination.node];
         let (source, destination) = (packet.source.node, packet.destination.node);
         loop {
@@ -172,19 +173,22 @@ impl Router {
                 return self.accept_packet(packet);
             }
             let may_drop = is_bulk || (self.environment.drops_messages && payload_bytes > 0);
-            if may_drop && (packet.hop != Hop::Uplink || self.environment.drops_at_uplink) && link.is_full(now_s) {
+            if may_drop
+                && (packet.hop != Hop::Uplink || self.environment.drops_at_uplink)
+                && !link.has_room(required_bytes, now_s)
+            {
                 link.report.drop_count += 1;
-                // The further a queue is above its size, the more of the segments of a batch it drops.
-                let loss_fraction = link.compute_excess_fraction(now_s).min(MAX_SEGMENT_LOSS);
-                if self.environment.drops_messages || self.rng.random_bool(loss_fraction) {
-                    if segment_count >= MIN_RECOVERABLE_SEGMENT_COUNT && !self.environment.drops_messages {
-                        packet.batch.iter_mut().for_each(|batch| batch.retransmission_count = 0);
-                    }
+                if segment_count < MIN_RECOVERABLE_SEGMENT_COUNT || self.environment.drops_messages {
                     return self.drop_packet(packet, now_s);
                 }
+                // Only a few segments cross the earlier links again, so the batch waits here for their retransmission.
+                let delay_s =
+                    link.buffer_s + self.get_round_trip_s(if self.is_local(source) { destination } else { source });
+                (packet.head_s, packet.tail_s) = (packet.head_s + delay_s, packet.tail_s + delay_s);
                 packet.batch.iter_mut().for_each(|batch| batch.has_lost_segment = true);
+                return self.accept_packet(packet);
             }
-            let (first_delay_s, last_delay_s) = link.queue_bytes(payload_bytes + segment_count * HEADER_BYTES, now_s);
+            let (first_delay_s, last_delay_s) = link.queue_bytes(wire_bytes, now_s);
             packet.tail_s = (packet.tail_s + first_delay_s).max(packet.head_s + last_delay_s);
             packet.head_s += first_delay_s;
             let hop = packet.hop;
