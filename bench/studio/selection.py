@@ -10,6 +10,7 @@ from bench.bounds import compute_bounds
 from bench.studio.cases import CASES
 from bench.studio.description import PlannedShare, Studio
 from bench.studio.generator import OPTIONAL_FEATURES, generate_studio
+from bench.studio.machines.layout import generate_machine_studio
 from bench.studio.scale import StudioScale
 
 SECOND_SHARE = "second"
@@ -31,7 +32,11 @@ GENERATED_SIZES = {
     "studio-500": GeneratedSize(500, 250, StudioScale(3, 32), StudioScale(200, 3000)),
     "studio-2000": GeneratedSize(2000, 800, StudioScale(3, 32), StudioScale(1000, 60_000)),
 }
-STUDIO_NAMES = [*CASES, *GENERATED_SIZES]
+MACHINE_SIZES = {
+    f"machines-{count}": GeneratedSize(count, round(0.8 * count), StudioScale(100, 4000), StudioScale(100, 4000))
+    for count in (16, 120, 500)
+}
+STUDIO_NAMES = [*CASES, *GENERATED_SIZES, *MACHINE_SIZES]
 
 
 def add_studio_options(parser: argparse.ArgumentParser) -> None:
@@ -62,11 +67,12 @@ def add_second_transfer(studio: Studio, rng: Random) -> None:
 
 
 def build_studio(arguments: argparse.Namespace, name: str, seed: int, is_simulated: bool) -> Studio:
-    entry = CASES.get(name) or GENERATED_SIZES[name]
+    entry = CASES.get(name) or (GENERATED_SIZES | MACHINE_SIZES)[name]
     values = {option: value for option in ("size_mb", "node_mbit_s") if (value := getattr(arguments, option))}
     scale = dataclasses.replace(entry.simulated_scale if is_simulated else entry.real_scale, **values)
     if isinstance(entry, GeneratedSize):
-        studio = generate_studio(entry.machine_count, entry.fetcher_count, scale, seed, arguments.without)
+        generate = generate_machine_studio if name in MACHINE_SIZES else generate_studio
+        studio = generate(entry.machine_count, entry.fetcher_count, scale, seed, arguments.without)
     else:
         studio = entry.build(scale, Random(seed))
     studio.unawaited_classes += arguments.unawaited

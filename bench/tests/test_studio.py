@@ -9,6 +9,8 @@ from bench.bounds import Load, compute_bounds, compute_finish_times_s
 from bench.network import UNLIMITED_LINK, Link, Site, Switch
 from bench.studio.description import Partition, PlannedShare, RateLimits, Sleep, Studio
 from bench.studio.generator import OPTIONAL_FEATURES, generate_studio
+from bench.studio.machines.layout import generate_machine_studio, list_conditions
+from bench.studio.machines.timeline import Trial
 from bench.studio.routes import Routes
 from bench.studio.scale import StudioScale
 from bench.studio.score import ShareOutcome, format_score, score_outcomes
@@ -127,3 +129,25 @@ def test_studio_without_any_feature_is_flat() -> None:
     studio = generate_studio(60, 42, SCALE, 1, OPTIONAL_FEATURES)
     assert studio == Studio([Site(site.wan, site.node_links, site.delay_ms) for site in studio.sites], studio.shares)
     assert [*compute_bounds(studio)[0].values()] == pytest.approx([SCALE.bound_s] * 42)
+
+
+def test_trials_on_separate_machines_share_one_topology() -> None:
+    first, second = (generate_machine_studio(500, 400, SCALE, seed) for seed in (1, 2))
+    assert list_conditions(first) == list_conditions(second)
+    assert sum(run["count"] for run in list_conditions(first)["machines"]) == 500
+    assert first.shares[0] != second.shares[0]
+
+
+def test_timeline_counts_wrong_missing_and_crashed_machines() -> None:
+    studio = create_studio([create_share(0, 1, 2, 3)])
+    records = {
+        node: {
+            "events": {"output a-0.mov": 11},
+            "digests": {"a-0.mov": "other" if node == 2 else "source"},
+            "samples": {"time_s": [0, 11], "sent_mb": [0, 25]},
+            "is_running": node != 7,
+        }
+        for node in (0, 1, 2, 4, 5, 6, 7)
+    }
+    counts = Trial("a", studio, records).count_failures()
+    assert counts == dict.fromkeys(counts, 1)
