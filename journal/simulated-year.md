@@ -92,7 +92,7 @@ The knowledge that a holder did not answer a repair is lost in a restart, after 
 ## The first full years
 
 With those changes, 19 seeds of 95821fb had no violation in their first 78 to 183 days. That was misleading: at c1ebd08 the first violation of
-seeds 32 to 47 came on day 193. [testing.md](../docs/testing.md#simulator-result) has the counts.
+seeds 32 to 47 came on day 193. [test-coverage.md](test-coverage.md#simulator-runs) has the counts.
 
 - **`FileLost`, seed 40, is a fault of the product.** The error in the model had hidden it. Two removed machines offered files of 19 and 37 GB to
   six devices in each round, and all refused, to keep margins of 225 GB to 1.8 TB. An upload may now use half of the reserve, and is pinned at once, since
@@ -163,7 +163,7 @@ live file, which are about 12% of the year's bytes: 3.4 in all (reasoned). In a 
 | A new read of one remaining copy | 16.2 after 360 days | 9.6 after 246 days; one file lost to corruption and a death | Too costly |
 | One remaining copy that was read at any time | 3.3 | 3.5; two files lost to corruption; no release left only corrupt pins, of 1,129 corrupt copies | Rejected by a second reader: a release can delete the last intact copy, and the oracle had been changed to allow that |
 | The same, and no read if three pins remain | Not run | | Rejected with it |
-| **A read of the last day for a move or a surplus pin, and a new one if the copy is deleted** | [testing.md](../docs/testing.md#simulator-result) | | Chosen: a loss outranks the budget |
+| **A read of the last day for a move or a surplus pin, and a new one if the copy is deleted** | [test-coverage.md](test-coverage.md#simulator-runs) | | Chosen: a loss outranks the budget |
 
 The second row is the commit "Let a background release rely on an earlier read of the drive". It missed the limit too in five of seven complete years (2.4 to 4.8).
 

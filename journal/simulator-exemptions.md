@@ -31,7 +31,7 @@ a releaser counted beside its successor; a new pin whose record a power loss the
 
 ## What the runs found
 
-[docs/testing.md](../docs/testing.md#simulator-result) has the later results. Any change of the protocol changes what a seed does, so the cases of the years have tests of their own.
+[test-coverage.md](test-coverage.md#simulator-runs) has the later results. Any change of the protocol changes what a seed does, so the cases of the years have tests of their own.
 
 | Seed at `79d07f7` | Observation | Likely cause |
 |---|---|---|

@@ -11,12 +11,16 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_SECONDS = 400
 EXPECTED_FAILURE_PREFIX = "xfail_"
+# A script that reads this variable runs once with the binary of each release.
+EARLIER_BINARY_VARIABLE = "REELSWARM_EARLIER_BINARY"
+EARLIER_RELEASES = ("62e5c46", "8964bde")
 # A script whose source matches the pattern needs the device.
 DEVICE_PATTERNS = {"/dev/fuse": "bindfs|sshfs|exfat|ntfs", "/dev/loop-control": "-o loop|losetup"}
 
@@ -40,8 +44,30 @@ VERDICTS = {
 }
 
 
-def get_script_name(script: Path) -> str:
-    return f"{script.parent.name}/{script.stem}"
+@dataclass(frozen=True)
+class Case:
+    """One run of a script."""
+
+    script: Path
+    earlier_release: str | None = None
+
+    def __str__(self) -> str:
+        name = f"{self.script.parent.name}/{self.script.stem}"
+        return f"{name} with {self.earlier_release}" if self.earlier_release else name
+
+    def get_release_variable(self) -> str | None:
+        return f"REELSWARM_{self.earlier_release.upper()}_BINARY" if self.earlier_release else None
+
+    def is_expected_to_fail(self) -> bool:
+        """A known issue with earlier releases concerns only those that its script names."""
+        is_release_affected = not self.earlier_release or self.earlier_release in self.script.read_text()
+        return self.script.name.startswith(EXPECTED_FAILURE_PREFIX) and is_release_affected
+
+
+def list_cases(script: Path) -> list[Case]:
+    if EARLIER_BINARY_VARIABLE in script.read_text():
+        return [Case(script, release) for release in EARLIER_RELEASES]
+    return [Case(script)]
 
 
 def find_scripts(pattern: str) -> list[Path]:
@@ -56,11 +82,12 @@ def can_create_namespaces() -> bool:
     return subprocess.run(command, capture_output=True).returncode == 0
 
 
-def list_missing_capabilities(script: Path) -> list[str]:
-    source = script.read_text()
+def list_missing_capabilities(case: Case) -> list[str]:
+    source = case.script.read_text()
     devices = [device for device, pattern in DEVICE_PATTERNS.items() if re.search(pattern, source)]
     capabilities = [device for device in devices if not os.access(device, os.W_OK)]
-    capabilities += [name for name in set(re.findall(r"REELSWARM_\w+_BINARY", source)) if name not in os.environ]
+    if (variable := case.get_release_variable()) and variable not in os.environ:
+        capabilities.append(variable)
     if "mkfs.btrfs" in source and "btrfs" not in Path("/proc/filesystems").read_text():
         capabilities.append("Btrfs")
     if not can_create_namespaces():
@@ -68,27 +95,27 @@ def list_missing_capabilities(script: Path) -> list[str]:
     return capabilities
 
 
-def run_script(script: Path, arguments: argparse.Namespace) -> Verdict:
-    name = get_script_name(script)
-    if capabilities := list_missing_capabilities(script):
-        print(f"{Verdict.SKIPPED:16}         {name}: needs {', '.join(capabilities)}", flush=True)
+def run_case(case: Case, arguments: argparse.Namespace) -> Verdict:
+    if capabilities := list_missing_capabilities(case):
+        print(f"{Verdict.SKIPPED:16}         {case}: needs {', '.join(capabilities)}", flush=True)
         return Verdict.SKIPPED
     start_time = time.monotonic()
-    command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), sys.executable, "-B", str(script)]
+    command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), sys.executable, "-B", str(case.script)]
     command += [str(arguments.binary.resolve())] + ["--control"] * arguments.control
+    environment = {**os.environ, "PYTHONPATH": str(DIRECTORY)}
+    if variable := case.get_release_variable():
+        environment[EARLIER_BINARY_VARIABLE] = os.path.abspath(os.environ[variable])
     # A pipe would stay open for as long as a FUSE server of the script runs.
     with tempfile.TemporaryFile("w+", errors="replace") as log:
-        environment = {**os.environ, "PYTHONPATH": str(DIRECTORY)}
         process = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
         log.seek(0)
         output = log.read()
-    is_expected_to_fail = script.name.startswith(EXPECTED_FAILURE_PREFIX) and not arguments.control
-    verdict = VERDICTS.get((is_expected_to_fail, process.returncode))
+    verdict = VERDICTS.get((case.is_expected_to_fail() and not arguments.control, process.returncode))
     # Python exits with 1 too if an import fails.
     if not verdict or re.search(r"^(Import|ModuleNotFound)Error", output, re.MULTILINE):
         verdict = Verdict.SETUP_FAILED
     detail = "\n" + output[-3000:] if verdict in FAILURE_VERDICTS else ""
-    print(f"{verdict:16} {time.monotonic() - start_time:4.0f} s  {name}{detail}", flush=True)
+    print(f"{verdict:16} {time.monotonic() - start_time:4.0f} s  {case}{detail}", flush=True)
     return verdict
 
 
@@ -104,16 +131,18 @@ def main() -> int:
         if not (matches := find_scripts(pattern)):
             parser.error(f"no area or script matches {pattern!r}")
         scripts.update(script for script in matches if not arguments.control or "--control" in script.read_text())
+    cases = [case for script in sorted(scripts) for case in list_cases(script)]
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        verdicts = dict(pool.map(lambda script: (script, run_script(script, arguments)), sorted(scripts)))
+        verdicts = dict(pool.map(lambda case: (case, run_case(case, arguments)), cases))
     # Some set-ups and known bugs are races, which a busy machine can decide. A failed expectation is never repeated.
-    for script, verdict in verdicts.items():
+    for case, verdict in verdicts.items():
         if verdict in (Verdict.SETUP_FAILED, Verdict.UNEXPECTED_PASS):
-            verdicts[script] = run_script(script, arguments)
-    failures = {script: verdict for script, verdict in verdicts.items() if verdict in FAILURE_VERDICTS}
-    for script, verdict in failures.items():
-        print(f"{verdict}: {get_script_name(script)}")
-    print(", ".join(f"{verdict}: {count}" for verdict, count in Counter(verdicts.values()).items()))
+            verdicts[case] = run_case(case, arguments)
+    failures = {case: verdict for case, verdict in verdicts.items() if verdict in FAILURE_VERDICTS}
+    for case, verdict in failures.items():
+        print(f"{verdict}: {case}")
+    counts = Counter(verdicts.values())
+    print("scenarios:", ", ".join(f"{count} {verdict}" for verdict, count in counts.items()))
     return int(bool(failures))
 
 

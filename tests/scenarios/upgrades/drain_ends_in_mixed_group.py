@@ -4,7 +4,7 @@ Steps:
 1. ana and ben pin a file, which ana retracts. ben has this release. ana and cleo, who have room, run 62e5c46.
 2. ben drains.
 
-Promises: S13, O9. Needs REELSWARM_62E5C46_BINARY.
+Promises: S13, O9.
 Expected: the drain ends as at 62e5c46, or says that other devices have to be upgraded first.
 --control runs this release everywhere.
 """
@@ -18,7 +18,7 @@ import lib
 def run_scenario(world):
     new_binary = world.binary
     if "--control" not in sys.argv:
-        world.binary = os.environ["REELSWARM_62E5C46_BINARY"]
+        world.binary = os.environ["REELSWARM_EARLIER_BINARY"]
     ana, cleo = world.add("ana", machine="ana"), world.add("cleo", machine="cleo", quota="1 kB")
     other_binary, world.binary = world.binary, new_binary
     ben = world.add("ben", machine="ben")

@@ -5,7 +5,7 @@ Steps:
 2. cleo stops, and the admin's daemon restarts. The admin restores one of the files.
 3. cleo starts again.
 
-Promises: B11, I15. Needs REELSWARM_62E5C46_BINARY.
+Promises: B11, I15.
 Expected: all devices list the same files, whether or not `restore` is refused.
 --control leaves out the stop and the restart, so that the admin's daemon knows cleo's release.
 """
@@ -21,7 +21,7 @@ IS_CONTROL = "--control" in sys.argv
 def run_scenario(world):
     ana, ben = (world.add(name, machine=name) for name in ("ana", "ben"))
     laptop = world.add("laptop", device_of=ben, machine="laptop")
-    new_binary, old_binary = world.binary, os.environ["REELSWARM_62E5C46_BINARY"]
+    new_binary, old_binary = world.binary, os.environ["REELSWARM_EARLIER_BINARY"]
     world.binary = old_binary
     cleo = world.add("cleo", machine="cleo")
     world.binary = new_binary

@@ -2,7 +2,7 @@
 
 Steps: with release 62e5c46, a watch shares wrong.bin, which is retracted. Upgrade, `unwatch`, and run
 `watch --include-existing`.
-Promise: A7, and docs/commands.md ("The shares of a removed watch count too"). Needs REELSWARM_62E5C46_BINARY.
+Promise: A7, and docs/commands.md ("The shares of a removed watch count too").
 --control uses the tested binary from the start.
 """
 
@@ -16,7 +16,7 @@ import steps
 def run_scenario(world):
     tested_binary, directory = world.binary, f"{world.dir}/exports"
     if "--control" not in sys.argv:
-        world.binary = os.environ["REELSWARM_62E5C46_BINARY"]
+        world.binary = os.environ["REELSWARM_EARLIER_BINARY"]
     sharer = world.add("ana")
 
     def export_file(name):

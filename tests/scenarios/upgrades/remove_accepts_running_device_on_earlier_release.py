@@ -19,7 +19,7 @@ def run_scenario(world):
     admins = [world.add(name, admin=True, machine=name, quota="1 kB") for name in ("ana", "ben")]
     cleo, new_binary = world.add("cleo", machine="cleo"), world.binary
     if "--control" not in sys.argv:
-        world.binary = os.environ["REELSWARM_62E5C46_BINARY"]
+        world.binary = os.environ["REELSWARM_EARLIER_BINARY"]
     world.add("dan", machine="dan")
     world.binary = new_binary
     assert world.converge()

@@ -4,7 +4,7 @@ Steps:
 1. ben and cleo run 62e5c46 and pin a file, which ben retracts. ana, the admin, has this release. dan has room.
 2. ana removes ben and then cleo, who are both running.
 
-Promises: M7, S19, O9. Needs REELSWARM_62E5C46_BINARY.
+Promises: M7, S19, O9.
 Expected: a removal is refused, or the file stays recoverable. --control runs this release everywhere.
 """
 import os
@@ -16,7 +16,7 @@ import lib
 def run_scenario(world):
     ana, new_binary = world.add("ana", machine="ana", quota="1 kB"), world.binary
     if "--control" not in sys.argv:
-        world.binary = os.environ["REELSWARM_62E5C46_BINARY"]
+        world.binary = os.environ["REELSWARM_EARLIER_BINARY"]
     ben, _ = world.add("ben", machine="ben"), world.add("cleo", machine="cleo")
     assert world.converge()
     file_id = ben.share()

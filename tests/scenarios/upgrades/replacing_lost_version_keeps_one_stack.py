@@ -5,7 +5,7 @@ Steps:
 2. ana shares the cut again with `--replaces cut.mov`, and it is saved.
 3. cleo, who runs release 62e5c46, runs `fetch cut.mov --latest`.
 
-Promises: F16 (all members see one order), F17, O9. Needs REELSWARM_62E5C46_BINARY.
+Promises: F16 (all members see one order), F17, O9.
 Expected: cleo gets the new version, as she does if ana runs 62e5c46.
 --control names the full ID of version 2 in `--replaces`.
 """
@@ -20,7 +20,7 @@ import lib
 def run_scenario(world):
     ana = world.add("ana", machine="ana", lan_rate_limit="100 kB/s")
     ben = world.add("ben", machine="ben")
-    new_binary, old_binary = world.binary, os.environ["REELSWARM_62E5C46_BINARY"]
+    new_binary, old_binary = world.binary, os.environ["REELSWARM_EARLIER_BINARY"]
     world.binary = old_binary
     cleo = world.add("cleo", machine="cleo")
     world.binary = new_binary

@@ -4,7 +4,7 @@ Steps:
 1. ben subscribes into the root of a drive with this release. He stops the daemon, and unplugs the drive.
 2. He starts 62e5c46, and ana shares a file.
 
-Promises: A3, O9. Needs REELSWARM_62E5C46_BINARY. Expected: nothing is written to the mount point.
+Promises: A3, O9. Expected: nothing is written to the mount point.
 --control subscribes with 62e5c46, so there is no rollback.
 """
 import os
@@ -14,7 +14,7 @@ import lib
 
 
 def run_scenario(world):
-    ana, old_binary = world.add("ana"), os.environ["REELSWARM_62E5C46_BINARY"]
+    ana, old_binary = world.add("ana"), os.environ["REELSWARM_EARLIER_BINARY"]
     if "--control" in sys.argv:
         world.binary = old_binary
     ben = world.add("ben")

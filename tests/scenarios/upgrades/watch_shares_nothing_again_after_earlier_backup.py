@@ -5,7 +5,7 @@ Steps:
 2. The watch shares kept.bin and retracted.bin. ana retracts the second.
 3. The backup is restored, and started with this release.
 
-Promises: A7, L6, O8, O9. Needs REELSWARM_62E5C46_BINARY.
+Promises: A7, L6, O8, O9.
 Expected: nothing is shared again. --control takes the backup after the upgrade.
 """
 
@@ -23,7 +23,7 @@ def write_export(path):
 
 
 def run_scenario(world):
-    new_binary, world.binary = world.binary, os.environ["REELSWARM_62E5C46_BINARY"]
+    new_binary, world.binary = world.binary, os.environ["REELSWARM_EARLIER_BINARY"]
     ana, ben, _ = world.group(["ana", "ben", "cleo"])
     assert ana.cli("watch", ana.out, "--quiet-period", "1s")[0] == 0
     ana.stop()

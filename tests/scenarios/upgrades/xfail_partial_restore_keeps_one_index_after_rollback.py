@@ -5,7 +5,7 @@ Steps:
 2. cleo stops, and the admin's daemon restarts. The admin restores one of the files.
 3. cleo starts again, with release 62e5c46.
 
-Promises: B11, I15. Needs REELSWARM_62E5C46_BINARY.
+Promises: B11, I15.
 Expected: all devices list the same files, whether or not `restore` is refused.
 --control starts cleo with this release.
 """
@@ -32,7 +32,7 @@ def run_scenario(world):
     assert ana.start()
     world.say("restore:", ana.cli("restore", file_ids[0]))
     if not IS_CONTROL:
-        world.binary = os.environ["REELSWARM_62E5C46_BINARY"]
+        world.binary = os.environ["REELSWARM_EARLIER_BINARY"]
     assert cleo.start()
     world.expect(lib.wait(lambda: ana.ids() == cleo.ids(), 10), "both releases list the same files")
 

@@ -4,7 +4,7 @@ Steps:
 1. ben and cleo run 62e5c46 and pin a file, which ben retracts. ben's machine is lost, and cleo's is off.
 2. ana, the admin, has this release, and removes cleo. cleo's machine then runs again.
 
-Promises: M7, S19, O9. Needs REELSWARM_62E5C46_BINARY.
+Promises: M7, S19, O9.
 Expected: the removal is refused, or the file stays recoverable. --control leaves cleo running.
 """
 
@@ -16,7 +16,7 @@ import lib
 
 def run_scenario(world):
     ana, _ = (world.add(name, machine=name, quota="1 kB") for name in ("ana", "dan"))
-    world.binary, new_binary = os.environ["REELSWARM_62E5C46_BINARY"], world.binary
+    world.binary, new_binary = os.environ["REELSWARM_EARLIER_BINARY"], world.binary
     ben, cleo = (world.add(name, machine=name) for name in ("ben", "cleo"))
     file_id = ben.share()
     assert file_id in world.saved and ben.cli("retract", file_id)[0] == 0

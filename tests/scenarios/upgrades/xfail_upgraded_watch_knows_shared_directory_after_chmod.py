@@ -4,7 +4,7 @@ Steps:
 1. On 62e5c46, ana's watch shares a directory. The group is upgraded.
 2. ana runs `chmod -R g+w` on it, and runs `touch` if waiting_reason tells her to.
 
-Promises: O9, A7 (an item is shared once). Needs REELSWARM_62E5C46_BINARY.
+Promises: O9, A7 (an item is shared once).
 Expected: the directory is listed once. --control runs this release from the start.
 """
 
@@ -19,7 +19,7 @@ import steps
 def run_scenario(world):
     new_binary = world.binary
     if "--control" not in sys.argv:
-        world.binary = os.environ["REELSWARM_62E5C46_BINARY"]
+        world.binary = os.environ["REELSWARM_EARLIER_BINARY"]
     ana, _, _ = (steps.add_device(world, name) for name in ("ana", "ben", "cleo"))
     steps.run_command(ana, "watch", ana.out, "--quiet-period", 1)
     clip_path = ana.out + "/reel/clip.bin"

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use reelswarm_proto::version::WIRE_VERSION;
 use serde_json::json;
 
 use crate::attributes::{assert_tagged_file, write_tagged_file};
@@ -11,16 +12,50 @@ use crate::playback::{NO_STORAGE_CONFIG, Reply, get_address};
 
 const STABLE_BINARY_VARIABLE: &str = "REELSWARM_3583B36_BINARY";
 const FIRST_BINARY_VARIABLE: &str = "REELSWARM_06ACCBC_BINARY";
+const LATEST_BINARY_VARIABLE: &str = "REELSWARM_8964BDE_BINARY";
+const LATEST_RELEASE_WIRE_VERSION: u16 = 4;
 
-/// Starts a group in which each member runs the binary in its environment variable, or else this build.
-fn start_mixed_group<const N: usize>(workspace: &Workspace, members: [(&str, Option<&str>); N]) -> [Node; N] {
-    let mut nodes = members.map(|(name, variable)| {
+/// Declares the module `$module`, whose tests call the functions of the same names with the variable of one release.
+macro_rules! declare_release_tests {
+    ($module:ident, $variable:expr) => {
+        declare_release_tests!($module, $variable, [
+            group_keeps_one_index_saves_fetches_and_removes,
+            crowd_of_both_builds_fetches_from_either_build_across_sites,
+            decisions_about_removed_devices_give_both_builds_one_index,
+            version_links_pass_through_the_earlier_build_and_appear_after_its_upgrade,
+            rolling_upgrade_keeps_files_and_names_the_remaining_devices,
+            earlier_build_indexes_fetches_and_serves_shares_with_attributes,
+            item_of_an_earlier_builds_directory_is_fetched_and_played_twice
+        ]);
+    };
+    ($module:ident, $variable:expr, [$($test:ident),+]) => {
+        mod $module {$(
+            #[test]
+            #[ignore = "needs the binary of that release"]
+            fn $test() {
+                super::$test($variable);
+            }
+        )+}
+    };
+}
+
+declare_release_tests!(release_3583b36, super::STABLE_BINARY_VARIABLE);
+declare_release_tests!(release_62e5c46, "REELSWARM_62E5C46_BINARY");
+declare_release_tests!(release_8964bde, super::LATEST_BINARY_VARIABLE);
+
+/// Each member runs the binary in its environment variable, or else this build.
+fn create_mixed_nodes<const N: usize>(workspace: &Workspace, members: [(&str, Option<&str>); N]) -> [Node; N] {
+    members.map(|(name, variable)| {
         let mut node = workspace.create_node(name);
         if let Some(variable) = variable {
             node.binary_path = PathBuf::from(std::env::var_os(variable).expect(variable));
         }
         node
-    });
+    })
+}
+
+fn start_mixed_group<const N: usize>(workspace: &Workspace, members: [(&str, Option<&str>); N]) -> [Node; N] {
+    let mut nodes = create_mixed_nodes(workspace, members);
     Workspace::start_nodes(&mut nodes);
     nodes
 }
@@ -44,11 +79,9 @@ fn assert_fetches(workspace: &Workspace, fetcher: &Node, file_id: &str, name: &s
     workspace.assert_equal_files(&output_path, name);
 }
 
-#[test]
-#[ignore = "needs the binary of 3583b36"]
-fn group_with_the_stable_protocol_keeps_one_index_saves_fetches_and_removes() {
-    let stable = Some(STABLE_BINARY_VARIABLE);
-    for (first, second) in [(None, stable), (stable, None)] {
+fn group_keeps_one_index_saves_fetches_and_removes(variable: &str) {
+    let earlier = Some(variable);
+    for (first, second) in [(None, earlier), (earlier, None)] {
         let workspace = Workspace::new();
         let members = [("ana", first), ("ben", second), ("cleo", second), ("dev", second), ("eve", first)];
         let [ana, ben, cleo, dev, mut eve] = start_mixed_group(&workspace, members);
@@ -79,6 +112,26 @@ fn group_with_the_stable_protocol_keeps_one_index_saves_fetches_and_removes() {
     }
 }
 
+fn crowd_of_both_builds_fetches_from_either_build_across_sites(variable: &str) {
+    let (workspace, earlier) = (Workspace::new(), Some(variable));
+    let members = [("ana", None), ("ben", earlier), ("cleo", None), ("dev", earlier), ("eve", None), ("finn", earlier)];
+    let mut nodes = create_mixed_nodes(&workspace, members);
+    nodes[2..].iter_mut().for_each(|node| node.site = "sydney".to_owned());
+    Workspace::start_nodes(&mut nodes);
+    for sharer in &nodes[..2] {
+        let name = format!("{}.mov", sharer.name);
+        workspace.write_source(&name, 40_000_000);
+        let file_id = sharer.start_share(&[&name]);
+        std::thread::scope(|scope| {
+            for fetcher in nodes.iter().filter(|node| node.name != sharer.name) {
+                scope.spawn(|| assert_fetches(&workspace, fetcher, &file_id, &name));
+            }
+        });
+        sharer.wait_for_json(&["status", &file_id], |status| status["state"] == "saved");
+    }
+    assert_eq!(wait_for_equal_indexes(&nodes.each_ref())["file_count"], 2);
+}
+
 /// Waits until `nodes` list `file_count` files, and store equally many entries, of which a digest covers only some.
 #[track_caller]
 fn wait_for_equal_logs(nodes: &[&Node], file_count: usize) {
@@ -93,11 +146,9 @@ fn wait_for_equal_logs(nodes: &[&Node], file_count: usize) {
     });
 }
 
-#[test]
-#[ignore = "needs the binary of 3583b36"]
-fn decisions_about_removed_devices_give_both_builds_one_index() {
-    let (workspace, stable) = (Workspace::new(), Some(STABLE_BINARY_VARIABLE));
-    let members = [("ana", None), ("ben", stable), ("cleo", stable), ("dev", None), ("eve", None)];
+fn decisions_about_removed_devices_give_both_builds_one_index(variable: &str) {
+    let (workspace, earlier) = (Workspace::new(), Some(variable));
+    let members = [("ana", None), ("ben", earlier), ("cleo", earlier), ("dev", None), ("eve", None)];
     let [mut ana, mut ben, mut cleo, mut dev, mut eve] = start_mixed_group(&workspace, members);
     ana.stop_daemon();
     let file_id = share_source(&workspace, &ben, "late.mov");
@@ -119,11 +170,9 @@ fn decisions_about_removed_devices_give_both_builds_one_index() {
     wait_for_equal_logs(&[&ana, &cleo, &dev], 1);
 }
 
-#[test]
-#[ignore = "needs the binary of 3583b36"]
-fn version_links_pass_through_the_stable_build_and_appear_after_its_upgrade() {
-    let (workspace, stable) = (Workspace::new(), Some(STABLE_BINARY_VARIABLE));
-    let [mut ana, mut ben, cleo] = start_mixed_group(&workspace, [("ana", None), ("ben", stable), ("cleo", stable)]);
+fn version_links_pass_through_the_earlier_build_and_appear_after_its_upgrade(variable: &str) {
+    let (workspace, earlier) = (Workspace::new(), Some(variable));
+    let [mut ana, mut ben, cleo] = start_mixed_group(&workspace, [("ana", None), ("ben", earlier), ("cleo", earlier)]);
     let first_id = share_source(&workspace, &ana, "v1.mov");
     workspace.write_source("v2.mov", 3_000_000);
     let status = ana.run_json(&["share", "v2.mov", "--replaces", "v1.mov"]);
@@ -137,17 +186,20 @@ fn version_links_pass_through_the_stable_build_and_appear_after_its_upgrade() {
     assert_eq!(ben.run_json(&["versions", &first_id]), expected);
 }
 
-#[test]
-#[ignore = "needs the binary of 3583b36"]
-fn rolling_upgrade_keeps_files_and_names_the_remaining_devices() {
+fn rolling_upgrade_keeps_files_and_names_the_remaining_devices(variable: &str) {
     let workspace = Workspace::new();
-    let members = ["ana", "ben", "cleo"].map(|name| (name, Some(STABLE_BINARY_VARIABLE)));
+    let members = ["ana", "ben", "cleo"].map(|name| (name, Some(variable)));
     let [mut ana, mut ben, mut cleo] = start_mixed_group(&workspace, members);
     let file_id = share_source(&workspace, &ben, "cut.mov");
     upgrade_node(&mut ana);
-    assert_eq!(wait_for_check(&ana, "warning", &["upgrade \"ben\"", "\"cleo\""]), Some(0));
+    // A device is outdated only by its wire version.
+    let is_outdated = variable != LATEST_BINARY_VARIABLE || WIRE_VERSION > LATEST_RELEASE_WIRE_VERSION;
+    if is_outdated {
+        assert_eq!(wait_for_check(&ana, "warning", &["upgrade \"ben\"", "\"cleo\""]), Some(0));
+    }
     upgrade_node(&mut ben);
-    ana.wait_for_json(&["status"], |status| collect_field(&status["fleet"]["outdated_devices"], "member") == ["cleo"]);
+    let expected: &[&str] = if is_outdated { &["cleo"] } else { &[] };
+    ana.wait_for_json(&["status"], |status| collect_field(&status["fleet"]["outdated_devices"], "member") == expected);
     assert_fetches(&workspace, &cleo, &file_id, "cut.mov");
     upgrade_node(&mut cleo);
     ana.wait_for_json(&["status"], |status| status["warnings"] == json!([]));
@@ -215,11 +267,9 @@ fn share_through_an_earlier_daemon_is_refused_and_publishes_nothing() {
     }
 }
 
-#[test]
-#[ignore = "needs the binary of 3583b36"]
-fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
-    let (workspace, stable) = (Workspace::new(), Some(STABLE_BINARY_VARIABLE));
-    let [mut ana, ben, cleo] = start_mixed_group(&workspace, [("ana", None), ("ben", stable), ("cleo", None)]);
+fn earlier_build_indexes_fetches_and_serves_shares_with_attributes(variable: &str) {
+    let (workspace, earlier) = (Workspace::new(), Some(variable));
+    let [mut ana, ben, cleo] = start_mixed_group(&workspace, [("ana", None), ("ben", earlier), ("cleo", None)]);
     workspace.create_directory("card");
     write_tagged_file(&workspace, "card/a.mov", 2320);
     let [file_id, directory_id] = ["card/a.mov", "card"].map(|path| ana.save_file(path));
@@ -237,9 +287,13 @@ fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
             ana.stop_daemon();
         }
     }
-    assert_eq!(workspace.list_directory("ben-card"), [".reelswarm-attributes", ".reelswarm-digests", "a.mov"]);
+    if variable == STABLE_BINARY_VARIABLE {
+        assert_eq!(workspace.list_directory("ben-card"), [".reelswarm-attributes", ".reelswarm-digests", "a.mov"]);
+    } else {
+        assert_tagged_file(&workspace, "ben-card/a.mov", 2320);
+    }
     ["cleo-a.mov", "cleo-card/a.mov"].into_iter().for_each(|path| assert_tagged_file(&workspace, path, 2320));
-    // This share has no file record.
+    // A share of 3583b36 has no file record.
     assert_fetches(&workspace, &cleo, &ben.publish_file(&["ben-a.mov"]), "ben-a.mov");
 
     ana.start_daemon();
@@ -247,11 +301,9 @@ fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
     wait_for_equal_logs(&[&ana, &ben, &cleo], 1);
 }
 
-#[test]
-#[ignore = "needs the binary of 3583b36"]
-fn item_of_a_stable_builds_directory_is_fetched_and_played_twice() {
+fn item_of_an_earlier_builds_directory_is_fetched_and_played_twice(variable: &str) {
     let workspace = Workspace::new();
-    let [mut ana, ben] = start_mixed_group(&workspace, [("ana", None), ("ben", Some(STABLE_BINARY_VARIABLE))]);
+    let [mut ana, ben] = start_mixed_group(&workspace, [("ana", None), ("ben", Some(variable))]);
     ana.set_config(NO_STORAGE_CONFIG);
     workspace.create_directory("card");
     workspace.write_source("card/a.mov", 100_000_000);
