@@ -165,10 +165,13 @@ def compute_bounds(studio: Studio) -> list[dict[int, float]]:
 
 
 def compute_saved_bound_s(studio: Studio, routes: Routes, share: PlannedShare) -> float:
-    """Returns the time of one upload on idle links: to another site, unless there is only one."""
-    hops = routes.list_up_hops(share.sharer)[: None if len(studio.sites) > 1 else 1]
-    hops = hops + list_device_hops(studio, share.sharer, "up")
-    return max(compute_transfer_s(share.size_bytes, hop.mbit_s, studio.goodput_ratio) for hop in hops)
+    """Returns the time of one upload on idle links to the best replica: one of another site, if there is any."""
+    labels = [studio.site_labels.get(node, site) for node, site in enumerate(studio.list_node_sites())]
+    others = [node for node in range(len(labels)) if node != share.sharer]
+    candidates = [node for node in others if labels[node] != labels[share.sharer]] or others
+    paths = list_limited_hops(studio, routes, PlannedShare(share.sharer, 0, 0, dict.fromkeys(candidates, 0))).values()
+    mbit_s = max(min((hop.mbit_s for hop in hops), default=math.inf) for hops in paths)
+    return compute_transfer_s(share.size_bytes, mbit_s, studio.goodput_ratio)
 
 
 def compute_fetcher_bounds(

@@ -78,6 +78,7 @@ def score_outcomes(studio: Studio, outcomes: list[ShareOutcome]) -> Result:
             },
             "fetch_counts": {key: len(group) for key, group in ordered},
             "bounds_s": {key: statistics.median_low(fetch["bound_s"] for fetch in group) for key, group in ordered},
+            "min_ratios": {key: min(fetch["ratio"] for fetch in group) for key, group in ordered},
             "saved_ratios": compute_percentiles(saved_ratios, (50, 100)),
             "copies": {} if name == OTHER_SHARES else summarize_copies(studio, routes, name, outcomes),
         }
