@@ -2,8 +2,8 @@
 
 - Each file crosses each link on the way from its sharer once, at TCP's goodput, from the arrival of the first fetcher
   behind that link. Only a shared medium carries a copy for each member.
-- A link serves the highest priority first, and requested files of one priority in equal parts. Replicas, relays and
-  gossip take no time.
+- A link serves the highest priority first, and requested files of one priority in equal parts. Another file takes no
+  more than the slowest link on its own way lets it. Replicas, relays and gossip take no time.
 - A disk is a link that carries one write and one read. Links overlap, so the one that finishes last is the bound.
 - A sharer's uplink stops while it sleeps.
 
@@ -23,6 +23,7 @@ from bench.studio.routes import Hop, Routes
 # A site's index, and "ingress", "lan" or "egress".
 Vertex = tuple[int, str]
 Key = TypeVar("Key")
+EPSILON_S = 1e-9
 
 
 class Load(NamedTuple):
@@ -31,6 +32,8 @@ class Load(NamedTuple):
     start_s: float
     duration_s: float
     priority: float
+    # The part of the link that its fastest fetcher could use, given all links on the way.
+    max_fraction: float = 1
 
 
 def compute_transfer_s(size_bytes: int, mbit_s: float, goodput_ratio: float = TCP_GOODPUT_RATIO) -> float:
@@ -87,31 +90,35 @@ def compute_fair_share(capacity: float, demands: Collection[float]) -> float:
     return math.inf
 
 
-def compute_finish_times_s(loads: Mapping[Key, Load]) -> dict[Key, float]:
-    """Serves `loads` on one link: the highest priority first, and loads of one priority in equal parts."""
-    pending = sorted(loads, key=lambda key: -loads[key].start_s)
+def allocate_link(loads: Mapping[Key, Load]) -> dict[Key, float]:
+    """Returns the fraction of the link for each load: the highest priority first, and max-min fair within one."""
+    fractions: dict[Key, float] = {}
+    free_fraction = 1.0
+    for priority in sorted({load.priority for load in loads.values()}, reverse=True):
+        demands = {key: load.max_fraction for key, load in loads.items() if load.priority == priority}
+        limit = compute_fair_share(free_fraction, demands.values())
+        fractions |= {key: min(demand, limit) for key, demand in demands.items()}
+        free_fraction = max(0, 1 - sum(fractions.values()))
+    return fractions
+
+
+def compute_finish_s(loads: Mapping[Key, Load], key: Key) -> float:
+    """Returns when one link has carried `loads[key]`. Only the other loads are limited to `max_fraction`."""
+    loads = {**loads, key: loads[key]._replace(max_fraction=1)}
+    pending = sorted(loads, key=lambda other: -loads[other].start_s)
     remaining_s: dict[Key, float] = {}
-    finish_times_s, now_s = {}, -math.inf
-    while pending or remaining_s:
-        if not remaining_s:
-            now_s = loads[pending[-1]].start_s
-        while pending and loads[pending[-1]].start_s <= now_s:
-            key = pending.pop()
-            remaining_s[key] = loads[key].duration_s
-        priority = max(loads[key].priority for key in remaining_s)
-        active = [key for key in remaining_s if loads[key].priority == priority]
-        service_s = min(remaining_s[key] for key in active)
-        next_start_s = loads[pending[-1]].start_s if pending else math.inf
-        if now_s + service_s * len(active) > next_start_s:
-            service_s, now_s = (next_start_s - now_s) / len(active), next_start_s
-        else:
-            now_s += service_s * len(active)
-        for key in active:
-            remaining_s[key] -= service_s
-            if remaining_s[key] <= 0:
-                del remaining_s[key]
-                finish_times_s[key] = now_s
-    return finish_times_s
+    now_s = loads[pending[-1]].start_s
+    while key in remaining_s or key in pending:
+        while pending and loads[pending[-1]].start_s <= now_s + EPSILON_S:
+            started = pending.pop()
+            remaining_s[started] = loads[started].duration_s
+        fractions = allocate_link({other: loads[other] for other in remaining_s})
+        steps_s = [remaining_s[other] / fraction for other, fraction in fractions.items() if fraction > 0]
+        step_s = min(steps_s + [loads[other].start_s - now_s for other in pending[-1:]])
+        now_s += step_s
+        remaining_s = {other: time_s - step_s * fractions[other] for other, time_s in remaining_s.items()}
+        remaining_s = {other: time_s for other, time_s in remaining_s.items() if time_s > EPSILON_S}
+    return now_s
 
 
 def list_device_hops(studio: Studio, node: int, direction: str) -> list[Hop]:
@@ -146,15 +153,19 @@ def compute_bounds(studio: Studio) -> list[dict[int, float]]:
     for share_index, share in enumerate(studio.shares):
         paths, sharer_hops = list_limited_hops(studio, routes, share), routes.list_up_hops(share.sharer)
         for node, arrival_s in sorted(share.arrivals_s.items(), key=lambda item: item[1]):
+            path_mbit_s = min((hop.mbit_s for hop in paths[node]), default=0)
             for position, hop in enumerate(paths[node]):
                 is_sent = hop in sharer_hops and hop not in paths[node][:position]
                 key = share_index, node if hop.kind == "medium" and not is_sent else share.sharer
                 duration_s = compute_transfer_s(share.size_bytes, hop.mbit_s, studio.goodput_ratio)
-                loads[hop].setdefault(key, Load(max(arrival_s, share.start_s), duration_s, share.priority))
+                load = loads[hop].get(key, Load(max(arrival_s, share.start_s), duration_s, share.priority, 0))
+                loads[hop][key] = load._replace(max_fraction=max(load.max_fraction, path_mbit_s / hop.mbit_s))
                 fetch_loads[share_index, node].append((hop, key))
     for index, sleep in enumerate(sleep for sleep in studio.sleeps if sleep.host_index in sharers):
         loads[routes.list_up_hops(sleep.host_index)[0]][-1, index] = Load(sleep.start_s, sleep.duration_s, math.inf)
-    finish_times_s = {hop: compute_finish_times_s(link_loads) for hop, link_loads in loads.items()}
+    finish_times_s = {
+        hop: {key: compute_finish_s(link_loads, key) for key in link_loads} for hop, link_loads in loads.items()
+    }
     bounds_s = [dict.fromkeys(share.arrivals_s, 0.0) for share in studio.shares]
     for (share_index, node), keys in fetch_loads.items():
         share = studio.shares[share_index]

@@ -214,7 +214,7 @@ FEATURES: dict[str, tuple[float, Callable[[Draft, Random], None]]] = {
     "late": (0.5, add_late_fetchers),
 }
 OPTIONAL_FEATURES = [name for name in FEATURES if name != "cut"]
-# A studio of this many machines has all features but the narrow site link, which keeps its probability.
+# A studio of this many machines has site links of 10 and all features. Only "narrow" keeps its probability.
 FULL_MACHINE_COUNT = 1000
 
 
@@ -223,9 +223,9 @@ def generate_studio(
 ) -> Studio:
     rng = Random(f"{seed} sites")
     site_count = rng.randint(2, 3) if machine_count < 150 else rng.randint(3, 5) if machine_count < 800 else 6
-    sites = []
+    sites, wan_factors = [], (10,) if machine_count >= FULL_MACHINE_COUNT else (2, 4, 10, 10)
     for size in split_geometrically(machine_count, site_count, rng.uniform(1, 6)):
-        wan, delay_ms = scale.create_link(rng.choice((2, 4, 10, 10))), round(rng.uniform(*SITE_DELAY_RANGE_MS), 2)
+        wan, delay_ms = scale.create_link(rng.choice(wan_factors)), round(rng.uniform(*SITE_DELAY_RANGE_MS), 2)
         sites.append(Site(wan, [scale.create_link()] * size, delay_ms))
     draft = Draft(Studio(sites), scale, rng.sample(range(machine_count), machine_count), fetcher_count)
     for name, (probability, add_feature) in FEATURES.items():

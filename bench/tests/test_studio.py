@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from bench.bounds import Load, compute_bounds, compute_finish_times_s
+from bench.bounds import Load, compute_bounds, compute_finish_s
 from bench.network import UNLIMITED_LINK, Link, Site, Switch
 from bench.studio.description import Partition, PlannedShare, RateLimits, Sleep, Studio
 from bench.studio.generator import OPTIONAL_FEATURES, generate_studio
@@ -62,6 +62,12 @@ def test_files_share_a_link_by_priority(priority: int, expected_s: float) -> Non
     assert compute_bounds(studio) == [pytest.approx({4: expected_s}), pytest.approx({5: 40})]
 
 
+@pytest.mark.parametrize("priority", [0, 10])
+def test_file_from_a_slow_sharer_takes_only_its_rate_from_a_shared_link(priority: int) -> None:
+    studio = create_studio([create_share(0, 4), create_share(1, 5, priority=priority)], Switch(create_link(1), [1]))
+    assert compute_bounds(studio) == [pytest.approx({4: 25}), pytest.approx({5: 100})]
+
+
 def test_file_without_fetchers_or_in_the_other_direction_takes_no_time() -> None:
     studio = create_studio([create_share(0, 4), create_share(1), create_share(5, 2)])
     assert compute_bounds(studio) == [pytest.approx({4: 20}), {}, pytest.approx({2: 20})]
@@ -88,7 +94,9 @@ def test_disks_and_configured_limits_overlap_the_network() -> None:
 
 def test_link_serves_overlapping_loads_in_equal_parts_below_a_higher_priority() -> None:
     loads = {"first": Load(0, 10, 0), "second": Load(4, 2, 0), "urgent": Load(5, 3, 1), "later": Load(50, 1, 0)}
-    assert compute_finish_times_s(loads) == pytest.approx({"urgent": 8, "second": 11, "first": 15, "later": 51})
+    assert {key: compute_finish_s(loads, key) for key in loads} == pytest.approx(
+        {"urgent": 8, "second": 11, "first": 15, "later": 51}
+    )
 
 
 def test_score_deducts_outages_and_omits_killed_and_unawaited_fetchers() -> None:
