@@ -4,9 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+/// Allows 67 million pending events, and leaves 38 bits for the sequence number.
+const INDEX_BITS: u32 = 26;
+
 pub struct Schedule<T> {
-    /// (nanoseconds, sequence number, index into `events`). Small keys keep the heap in the cache.
-    keys: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    /// Nanoseconds in the upper half, then the sequence number and the index into `events`. The heap compares one
+    /// integer without a branch, unlike a tuple.
+    keys: BinaryHeap<Reverse<u128>>,
     events: Vec<Option<T>>,
     free_indexes: Vec<usize>,
     event_count: u64,
@@ -26,15 +30,16 @@ impl<T> Schedule<T> {
         });
         self.events[index] = Some(event);
         self.event_count += 1;
-        self.keys.push(Reverse((time.as_nanos() as u64, self.event_count, index)));
+        assert!(index >> INDEX_BITS == 0 && self.event_count.leading_zeros() >= INDEX_BITS, "a key has overflowed");
+        self.keys.push(Reverse(time.as_nanos() << 64 | u128::from(self.event_count << INDEX_BITS | index as u64)));
     }
 
     pub fn get_next_time(&self) -> Duration {
-        self.keys.peek().map_or(Duration::MAX, |Reverse((time, ..))| Duration::from_nanos(*time))
+        self.keys.peek().map_or(Duration::MAX, |Reverse(key)| Duration::from_nanos((key >> 64) as u64))
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let Reverse((.., index)) = self.keys.pop()?;
+        let index = self.keys.pop()?.0 as usize % (1 << INDEX_BITS);
         self.free_indexes.push(index);
         self.events[index].take()
     }
