@@ -58,6 +58,7 @@ pub enum EntryKind {
     Withhold,
     RevokeRetractions,
     Loss,
+    Unwatch,
     /// An entry of a later release.
     Unknown,
 }
@@ -88,6 +89,7 @@ impl EntryKind {
             Withhold,
             RevokeRetractions,
             Loss,
+            Unwatch,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }

@@ -280,6 +280,7 @@ impl Log {
                 self.add_loss(entry, file_id, (version, is_lost));
                 return true;
             }
+            Payload::Unwatch { .. } => return true,
             Payload::Preserve(encoding) => {
                 let preserved = VerifiedEntry::from_trusted_bytes(&encoding).expect("`decode_payload` has verified it");
                 self.files.preserve_entry(preserved, entry.author(), change);

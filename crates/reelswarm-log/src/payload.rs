@@ -86,6 +86,10 @@ pub enum Payload {
         version: u64,
         is_lost: bool,
     },
+    /// The author has removed a watch. Only that device can tell which one.
+    Unwatch {
+        token: Digest,
+    },
 }
 
 impl Payload {

@@ -20,15 +20,14 @@ watched directory. A watch that finds either shares nothing and shows an error. 
 Pausing every watch after a restore would stop those that are still in use. An entry in the log would not help a device
 without peers. The watch still returns if both files are missing, as after a restore of the whole disk that has the data
 directory and the watched directory: nothing on the machine is then newer than the backup.
-`restores/xfail_removed_watch_stays_removed_after_disk_restore.py` shows that, and is expected to fail.
+`restores/removed_watch_stays_removed_after_disk_restore.py` showed that.
 
 A later attempt stopped a watch if its marker showed a restore and its directory had been replaced too. The script then
 passed. The same script without `unwatch`, which is an ordinary restore of a disk, no longer shared a new export, so the
 attempt was dropped: it breaks O8 (a restored backup needs no step) for every watch that is still in use.
 
 No rule on the device can pass both. The two runs restore the same backup, so they start from the same bytes, and a
-device without peers has no other input. With peers, an entry in the log could record the removal. That needs a new kind
-of entry, which earlier releases could never compact, and it was not tried.
+device without peers has no other input. [An entry in the log](disk-restore-revives-removed-watch.md) has since closed that case, at the cost of O8 for such a device.
 
 ## Test
 

@@ -475,6 +475,12 @@ pub struct RemoveWatch {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ResumeWatch {
+    pub rule_id: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct ErrorReply {
     pub error: NodeError,
 }

@@ -152,7 +152,8 @@ define_routes! {
     POST "/v1/subscriptions/remove" RemoveSubscription => EmptyReply,               automation::remove_subscription, Local;
     GET  "/v1/watches"              ListWatches        => RuleList<Watch>,          automation::list_watches, Local;
     POST "/v1/watches"              Watch              => RuleStatus<Watch>,        automation::add_watch, Local;
-    POST "/v1/watches/remove"       RemoveWatch        => EmptyReply,               automation::remove_watch, Local;
+    POST "/v1/watches/remove"       RemoveWatch        => Change<EmptyReply>,       automation::remove_watch, Local;
+    POST "/v1/watches/resume"       ResumeWatch        => RuleStatus<Watch>,        automation::resume_watch, Local;
 }
 
 fn read_freshness(request: &Request, route_freshness: Freshness) -> Result<Freshness, NodeError> {

@@ -47,6 +47,8 @@ pub struct RuleStatus<R> {
 /// What a running rule reports about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RuleDetails {
+    /// After a restore, the watch shares nothing until the user resumes it.
+    pub is_paused: bool,
     /// What a working rule waits for: keys, a decision of an admin, or further frames.
     pub waiting_reason: Option<String>,
     /// The member to whom the `sharer` of a subscription is bound.

@@ -289,6 +289,7 @@ impl Subscriber<'_> {
         let unconfirmed_file_count = self.unconfirmed_ids.len();
         let reasons = [describe_missing_keys(&missing_keys), describe_unconfirmed_files(unconfirmed_file_count)];
         self.context.set_details(RuleDetails {
+            is_paused: false,
             waiting_reason: reasons.into_iter().flatten().reduce(|first, second| format!("{first}; {second}")),
             unconfirmed_file_count,
             sharer_id,

@@ -63,9 +63,19 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
     fn build_initial_state(&self, context: &RuleContext)
     -> impl Future<Output = Result<Self::State, NodeError>> + Send;
 
-    /// Follows the removal of the rule whose state was at `state_path`.
-    fn record_removal(_environment: &Environment, _state_path: &Path) -> impl Future<Output = ()> + Send {
+    /// Follows the removal of the rule whose state was at `state_path`. Returns false if the log lacks a required entry.
+    fn record_removal(_environment: &Environment, _state_path: &Path) -> impl Future<Output = bool> + Send {
+        std::future::ready(true)
+    }
+
+    /// Completes [`Self::record_removal`] at each start, because a crash or a full disk can have prevented it.
+    fn repeat_removal(_environment: &Environment, _state_path: &Path) -> impl Future<Output = ()> + Send {
         std::future::ready(())
+    }
+
+    /// Changes the state of a stopped rule that has reported [`RuleDetails::is_paused`], so that it runs again.
+    fn end_pause(&self, _context: &RuleContext) -> impl Future<Output = Result<(), NodeError>> + Send {
+        std::future::ready(Ok(()))
     }
 
     /// The state file exists. The rule must not act before the device has reconciled.
@@ -234,6 +244,14 @@ impl<R: Rule> RuleTable<R> {
                     let _guard = table.update_lock.lock().await;
                     R::record_removal(&table.environment, &state_path).await;
                 });
+            } else if path.extension().is_some_and(|extension| extension == REMOVED_EXTENSION) {
+                let (table, state_path) = (table.clone(), path.with_extension("state"));
+                tokio::spawn(async move {
+                    let _guard = table.update_lock.lock().await;
+                    if matches!(tokio::fs::try_exists(&state_path).await, Ok(false)) {
+                        R::repeat_removal(&table.environment, &state_path).await;
+                    }
+                });
             }
         }
         Ok(table)
@@ -255,14 +273,25 @@ impl<R: Rule> RuleTable<R> {
         statuses.collect()
     }
 
-    /// Returns once the rule is on disk. Adding an existing rule changes nothing.
+    /// Returns once the rule is on disk. Adding an existing rule only resumes it.
     pub async fn add_rule(&self, rule: R) -> Result<RuleStatus<R>, NodeError> {
         // In a task of its own, a client that disconnects cannot leave the disk and the table different.
         let table = self.clone();
         tokio::spawn(async move { table.insert_rule(rule).await }).await.map_err(NodeError::other)?
     }
 
-    pub async fn remove_rule(&self, rule_id: String) -> Result<(), NodeError> {
+    /// Changes nothing unless the rule is paused.
+    pub async fn resume_rule(&self, rule_id: String) -> Result<RuleStatus<R>, NodeError> {
+        let table = self.clone();
+        let resumption = async move {
+            let _guard = table.update_lock.lock().await;
+            table.restart_paused_rule(table.get_status(&rule_id)?).await
+        };
+        tokio::spawn(resumption).await.map_err(NodeError::other)?
+    }
+
+    /// Returns the result of [`Rule::record_removal`].
+    pub async fn remove_rule(&self, rule_id: String) -> Result<bool, NodeError> {
         let table = self.clone();
         tokio::spawn(async move { table.delete_rule(&rule_id).await }).await.map_err(NodeError::other)?
     }
@@ -272,7 +301,11 @@ impl<R: Rule> RuleTable<R> {
         let rule_id = compute_rule_id(&rule);
         if let Ok(status) = self.get_status(&rule_id) {
             let message = format!("rule {rule_id} has the same directory and filters; remove it first");
-            return if status.rule == rule { Ok(status) } else { Err(NodeError::refusal(message)) };
+            return if status.rule == rule {
+                self.restart_paused_rule(status).await
+            } else {
+                Err(NodeError::refusal(message))
+            };
         }
         if self.rules.lock().len() >= MAX_RULE_COUNT {
             return Err(NodeError::refusal(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
@@ -286,7 +319,25 @@ impl<R: Rule> RuleTable<R> {
         self.get_status(&rule_id)
     }
 
-    async fn delete_rule(&self, rule_id: &str) -> Result<(), NodeError> {
+    /// The caller holds `update_lock`.
+    async fn restart_paused_rule(&self, status: RuleStatus<R>) -> Result<RuleStatus<R>, NodeError> {
+        if !status.details.is_paused {
+            return Ok(status);
+        }
+        let RuleStatus { rule_id, rule, is_configured, .. } = status;
+        let is_stopped = self.rules.lock()[&rule_id].context.is_removed.clone();
+        run_blocking(move || {
+            *is_stopped.lock() = true;
+            Ok::<_, NodeError>(())
+        })
+        .await?;
+        let result = rule.end_pause(&self.build_context(&rule_id, &rule)).await;
+        let running = self.spawn_rule(&rule_id, rule, is_configured);
+        self.rules.lock().insert(rule_id.clone(), running);
+        result.and_then(|()| self.get_status(&rule_id))
+    }
+
+    async fn delete_rule(&self, rule_id: &str) -> Result<bool, NodeError> {
         let _guard = self.update_lock.lock().await;
         if self.get_status(rule_id)?.is_configured {
             let message = format!("rule {rule_id} is in config.toml; delete it there and restart the daemon");
@@ -294,14 +345,14 @@ impl<R: Rule> RuleTable<R> {
         }
         let path = self.get_path(rule_id, "json");
         run_blocking(move || delete_file(&path).map_err(describe_io_error("delete", &path))).await?;
-        let Some(context) = self.rules.lock().remove(rule_id).map(|running| running.context) else { return Ok(()) };
+        let Some(context) = self.rules.lock().remove(rule_id).map(|running| running.context) else { return Ok(true) };
         let result = run_blocking(move || {
             *context.is_removed.lock() = true;
             retire_state::<R>(&context.state_path).map_err(describe_io_error("delete", &context.state_path))
         })
         .await;
-        R::record_removal(&self.environment, &self.get_path(rule_id, "state")).await;
-        result
+        let is_recorded = R::record_removal(&self.environment, &self.get_path(rule_id, "state")).await;
+        result.map(|()| is_recorded)
     }
 
     fn get_status(&self, rule_id: &str) -> Result<RuleStatus<R>, NodeError> {
@@ -331,13 +382,18 @@ impl<R: Rule> RuleTable<R> {
     }
 
     fn start_rule(&self, rule: R, is_configured: bool) {
-        self.rules.lock().entry(compute_rule_id(&rule)).or_insert_with_key(|rule_id| {
-            let context = Arc::new(RuleContext { is_running: true, ..self.build_context(rule_id, &rule) });
-            let task = tokio::spawn(
-                join(supervise_rule(rule.clone(), context.clone()), monitor_volume(context.clone())).map(drop),
-            );
-            RunningRule { rule, is_configured, context, _task: AbortOnDropHandle::new(task) }
-        });
+        self.rules
+            .lock()
+            .entry(compute_rule_id(&rule))
+            .or_insert_with_key(|id| self.spawn_rule(id, rule, is_configured));
+    }
+
+    fn spawn_rule(&self, rule_id: &str, rule: R, is_configured: bool) -> RunningRule<R> {
+        let context = Arc::new(RuleContext { is_running: true, ..self.build_context(rule_id, &rule) });
+        let task = tokio::spawn(
+            join(supervise_rule(rule.clone(), context.clone()), monitor_volume(context.clone())).map(drop),
+        );
+        RunningRule { rule, is_configured, context, _task: AbortOnDropHandle::new(task) }
     }
 }
 

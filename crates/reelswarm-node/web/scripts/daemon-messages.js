@@ -18,6 +18,7 @@ const REPLACEMENTS = [
   [/pass --name/, "enter a name"],
   [/pass its file with --root-key/, "enter its path under “Root key file”"],
   [/pass --offline to use the local index/, "try again once it is ready"],
+  [/`reelswarm watches resume \w+`/, "“Resume…”"],
   [/`--follow-links`/, "“Follow links”"],
   [/without --replaces/, "with “Share…”"],
   [/with --device/, "with “Remove device…”"],

@@ -105,6 +105,11 @@ pub enum Command {
         file_id: FileId,
         root_key: Option<Arc<SigningKey>>,
     },
+    /// Publishes that this device has removed that generation of a watch.
+    RemoveWatch {
+        rule_id: String,
+        generation: u32,
+    },
     /// Sets the site, addresses and storage role. Send it at every start; it publishes only a difference.
     SetDeviceInfo(DeviceInfo),
     /// Makes room for a copy or an output by evicting cached copies. Output: [`CommandOutput::SpaceReserved`].

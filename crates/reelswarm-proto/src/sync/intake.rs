@@ -67,7 +67,7 @@ impl Budget {
     fn find_reserve(kind: EntryKind) -> Option<Self> {
         use EntryKind::*;
         match kind {
-            Retract | PersistentRetract | Remove | Abandon | Loss => Some(Self::RetractionReserve),
+            Retract | PersistentRetract | Remove | Abandon | Loss | Unwatch => Some(Self::RetractionReserve),
             Offer | Share | Rekey | Withhold | Holdings => Some(Self::ShareReserve),
             _ => None,
         }

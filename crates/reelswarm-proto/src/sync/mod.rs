@@ -104,6 +104,7 @@ impl From<EntryKind> for EntryClass {
             | EntryKind::Revoke
             | EntryKind::RevokeRetractions
             | EntryKind::Loss
+            | EntryKind::Unwatch
             | EntryKind::Withhold => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
         }

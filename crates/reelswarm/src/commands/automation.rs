@@ -3,7 +3,7 @@
 use clap::Subcommand;
 use reelswarm_node::NamePattern;
 use reelswarm_node::api::messages::{
-    ListSubscriptions, ListWatches, LocalPath, RemoveSubscription, RemoveWatch, RuleList, Seconds,
+    Change, ListSubscriptions, ListWatches, LocalPath, RemoveSubscription, RemoveWatch, ResumeWatch, RuleList, Seconds,
 };
 use reelswarm_node::config::{Label, Subscription, Watch};
 
@@ -63,10 +63,22 @@ pub enum AutomationCommand {
         #[arg(long)]
         follow_links: bool,
     },
-    /// List the watched directories
-    Watches,
+    /// List the watched directories, or resume one
+    Watches {
+        #[command(subcommand)]
+        command: Option<WatchCommand>,
+    },
     /// Stop watching a directory; its shares stay
     Unwatch {
+        /// An ID from `reelswarm watches`
+        rule_id: String,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum WatchCommand {
+    /// Continue a watch that a restore has paused
+    Resume {
         /// An ID from `reelswarm watches`
         rule_id: String,
     },
@@ -94,9 +106,18 @@ pub async fn run_command(session: &Session, command: AutomationCommand) -> Comma
                 format!("It shares an item after {} without a change.", humantime::format_duration(quiet_period));
             session.print_reply(rule, |status| format!("Watch {} is active. {hint}", status.rule_id)).await
         }
-        AutomationCommand::Watches => session.print_reply(ListWatches {}, render_watches).await,
+        AutomationCommand::Watches { command: None } => session.print_reply(ListWatches {}, render_watches).await,
+        AutomationCommand::Watches { command: Some(WatchCommand::Resume { rule_id }) } => {
+            let hint = "It holds what has arrived during a pause; `reelswarm watches` names those items.";
+            session
+                .print_reply(ResumeWatch { rule_id }, |status| format!("Watch {} is active. {hint}", status.rule_id))
+                .await
+        }
         AutomationCommand::Unwatch { rule_id } => {
-            session.print_reply(RemoveWatch { rule_id }, |_| "Removed the watch.".to_owned()).await
+            let notice = "\nNo other device knows that yet. Until one does, a restore of this disk can revive it.";
+            let render_change =
+                |change: &Change<_>| format!("Removed the watch.{}", if change.is_propagated { "" } else { notice });
+            session.print_reply(RemoveWatch { rule_id }, render_change).await
         }
     }
 }

@@ -102,6 +102,9 @@ fn check_rules(release: &str) {
     workspace.write_source("outgoing/z.mov", 100);
     ana.start_daemon();
     if release == "8964bde" {
+        // This state shows that it was restored, and its release recorded no removal in the log.
+        ana.wait_for_json(&["watches"], |reply| reply["rules"].to_string().contains("watches resume"));
+        ana.run_json(&["watch", "outgoing", "--quiet-period=1"]);
         // This state identifies its directory, so the watch holds an unknown item in another one until it changes.
         ana.wait_for_json(&["watches"], |reply| reply["rules"].to_string().contains("z.mov"));
         workspace.write_source("outgoing/z.mov", 101);

@@ -5,6 +5,8 @@ use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
+use serde_json::Value;
+
 use crate::harness::{Node, Workspace, collect_field, get_string, wait_until};
 
 const MEDIA_ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../reelswarm-media/fixtures/media.tar.gz");
@@ -595,7 +597,8 @@ fn watch_that_a_restore_revives_waits_and_then_holds_what_its_directory_has_rece
         node.restore_device();
         wait_for_rule_text(&node, "error", "was removed");
         write_export(&workspace, "later", "secret", 1000);
-        assert_eq!(delete_tombstones(&directories[1]), 1);
+        resume_watch(&node);
+        assert_eq!(delete_tombstones(&directories[1]), 0);
         ["private", "later"].into_iter().for_each(|name| wait_for_rule_text(&node, "waiting_reason", name));
         assert_shared_names(&workspace, &node, &[]);
     }
@@ -615,8 +618,50 @@ fn watch_that_a_restore_revives_without_tombstones_holds_what_its_directory_has_
         assert_eq!(delete_tombstones(directory), 1);
     }
     node.restore_device();
+    wait_for_rule_text(&node, "error", "no other device can show");
+    // A device that joins afterwards cannot know of the removal.
+    let _ben = workspace.add_node("ben", &node, &["ben"]);
+    node.stop_daemon();
+    node.start_daemon();
+    wait_for_rule_text(&node, "error", "no other device can show");
+    assert_eq!(add_watch(&node), rule_id);
     wait_for_rule_text(&node, "waiting_reason", "private");
     assert_shared_names(&workspace, &node, &[]);
+}
+
+#[test]
+fn group_shows_which_of_the_restored_watches_were_removed() {
+    let workspace = Workspace::new();
+    let [_ana, mut ben] = workspace.start_group(["ana", "ben"]);
+    ["exports", "private"].into_iter().for_each(|name| workspace.create_directory(name));
+    add_watch(&ben);
+    let add_private_watch = |node: &Node| node.run_json(&["watch", "private", "--quiet-period", "1"]);
+    let rule_id = get_string(&add_private_watch(&ben), "rule_id");
+    // An earlier removal of the same rule does not count, and the second pass restores a backup of the resumed watch.
+    ben.run_json(&["unwatch", &rule_id]);
+    add_private_watch(&ben);
+    for _ in 0..2 {
+        ben.back_up_device();
+        assert_eq!(ben.run_json(&["unwatch", &rule_id])["is_propagated"], true);
+        ben.stop_daemon();
+        for directory in [&workspace.get_path("private"), ben.data_directory.parent().unwrap()] {
+            assert_eq!(delete_tombstones(directory), 1);
+        }
+        ben.restore_device();
+        fs::remove_dir_all(ben.data_directory.with_extension("backup")).unwrap();
+        let is_paused = |rule: &Value| rule["rule_id"] == rule_id && rule["is_paused"] == true;
+        ben.wait_for_json(&["watches"], |reply| reply["rules"].as_array().unwrap().iter().any(is_paused));
+        workspace.write_source("private/secret.mov", 1000);
+        assert_shared_names(&workspace, &ben, &[]);
+        ben.run_json(&["watches", "resume", &rule_id]);
+        ben.wait_for_json(&["watches"], |reply| reply.to_string().contains("secret.mov"));
+    }
+}
+
+fn resume_watch(node: &Node) {
+    let rule = &node.run_json(&["watches"])["rules"][0];
+    assert_eq!(rule["is_paused"], true);
+    node.run_json(&["watches", "resume", &get_string(rule, "rule_id")]);
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Subscriptions and watches.
 
 use crate::api::Services;
-use crate::api::messages::{EmptyReply, ListSubscriptions, ListWatches, RemoveSubscription, RemoveWatch, RuleList};
+use crate::api::messages::{
+    Change, EmptyReply, ListSubscriptions, ListWatches, RemoveSubscription, RemoveWatch, ResumeWatch, RuleList,
+};
 use crate::automation::{RuleStatus, check_rule_directories};
 use crate::config::{Subscription, Watch};
 use crate::error::NodeError;
@@ -34,7 +36,7 @@ pub async fn add_subscription(services: &Services, rule: Subscription) -> Result
 }
 
 pub async fn remove_subscription(services: &Services, request: RemoveSubscription) -> Result<EmptyReply, NodeError> {
-    services.automation.subscriptions.remove_rule(request.rule_id).await.map(|()| EmptyReply {})
+    services.automation.subscriptions.remove_rule(request.rule_id).await.map(|_| EmptyReply {})
 }
 
 pub async fn list_watches(services: &Services, _: ListWatches) -> Result<RuleList<Watch>, NodeError> {
@@ -45,6 +47,12 @@ pub async fn add_watch(services: &Services, rule: Watch) -> Result<RuleStatus<Wa
     services.automation.watches.add_rule(rule).await
 }
 
-pub async fn remove_watch(services: &Services, request: RemoveWatch) -> Result<EmptyReply, NodeError> {
-    services.automation.watches.remove_rule(request.rule_id).await.map(|()| EmptyReply {})
+pub async fn remove_watch(services: &Services, request: RemoveWatch) -> Result<Change<EmptyReply>, NodeError> {
+    let is_recorded = services.automation.watches.remove_rule(request.rule_id).await?;
+    let change = services.report_change(EmptyReply {}).await;
+    Ok(Change { is_propagated: is_recorded && change.is_propagated, ..change })
+}
+
+pub async fn resume_watch(services: &Services, request: ResumeWatch) -> Result<RuleStatus<Watch>, NodeError> {
+    services.automation.watches.resume_rule(request.rule_id).await
 }

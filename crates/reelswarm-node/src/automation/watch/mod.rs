@@ -7,6 +7,7 @@ mod listing_time;
 mod marker;
 mod migration;
 mod observation;
+mod pause;
 mod recognition;
 mod state;
 mod tombstone;
@@ -34,8 +35,9 @@ use self::directory::DirectoryIdentity;
 use self::listing_time::{read_listing_time, record_listing_time};
 use self::marker::read_marker_time;
 use self::observation::{Observation, compute_sequence_delay};
+use self::pause::{find_generation, load_checked_state, publish_removal};
 use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, WatchState};
-use self::tombstone::{create_tombstones, delete_tombstones, list_tombstones};
+use self::tombstone::{create_tombstones, delete_tombstones};
 use super::table::{Rule, RuleContext};
 use super::version_stacks::{VersionStacks, build_key};
 use super::{Environment, RuleDetails, check_rule_directories};
@@ -78,7 +80,7 @@ impl Rule for Watch {
         let (directory, marker_time) =
             (DirectoryIdentity::read(&self.directory).await?, read_marker_time(&context.state_path).await?);
         let mut state = WatchState::new(directory, marker_time, &context.environment.control);
-        state.marks_shares = true;
+        (state.marks_shares, state.generation) = (true, find_generation(context));
         state.stacks = VersionStacks::load_inherited(&context.state_path, &state.directory.path).await?;
         let paths = self.list_items().await?;
         if !self.include_existing {
@@ -100,17 +102,21 @@ impl Rule for Watch {
         Ok(state)
     }
 
-    async fn record_removal(environment: &Environment, state_path: &Path) {
-        create_tombstones(environment, state_path).await;
+    async fn record_removal(environment: &Environment, state_path: &Path) -> bool {
+        tokio::join!(publish_removal(environment, state_path, false), create_tombstones(environment, state_path)).0
+    }
+
+    async fn repeat_removal(environment: &Environment, state_path: &Path) {
+        publish_removal(environment, state_path, true).await;
+    }
+
+    async fn end_pause(&self, context: &RuleContext) -> Result<(), NodeError> {
+        pause::end_pause(self, context).await
     }
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
         self.check_subscriptions(context).await?;
-        let mut state = migration::load_state(self, context).await?;
-        let marker_time = read_marker_time(&context.state_path).await?;
-        if std::mem::replace(&mut state.marker_time, marker_time) != marker_time {
-            state.record_restore();
-        }
+        let mut state = load_checked_state(self, context).await?;
         state.listed_at =
             read_listing_time(&context.state_path).await.map_or(state.listed_at, |time| time.max(state.listed_at));
         let mut watcher =
@@ -121,7 +127,7 @@ impl Rule for Watch {
         let mut rescan_time = Instant::now();
         loop {
             watcher.follow_log_until(context.wait_for_volume()).await?;
-            watcher.check_not_removed().await?;
+            watcher.check_not_paused().await?;
             let should_rescan = Instant::now() >= rescan_time;
             let file_count = watcher.poll_items(should_rescan).await?;
             if watcher.state.retract_premature_shares(&context.environment.control).await? {
@@ -209,21 +215,6 @@ impl Watcher<'_> {
 
     async fn reconcile_with_log(&mut self) -> Result<(), NodeError> {
         if self.state.reconcile_with_log(&self.context.environment.control) { self.save_state().await } else { Ok(()) }
-    }
-
-    /// If the user continues a removed watch, it holds what the directory has received until then.
-    async fn check_not_removed(&mut self) -> Result<(), NodeError> {
-        let mut tombstones = list_tombstones(self.context, &self.rule.directory).await?;
-        tombstones.retain(|(_, modified_at)| !self.state.superseded_tombstones.contains(modified_at));
-        if tombstones.is_empty() {
-            return Ok(());
-        }
-        self.state.unknown_shares.has_unnamed_share = true;
-        self.save_state().await?;
-        let paths = Vec::from_iter(tombstones.iter().map(|(path, _)| format!("{path:?}"))).join(" and ");
-        Err(NodeError::other(format!(
-            "this watch was removed, and a restore has brought it back; remove it again, or delete {paths} to continue it"
-        )))
     }
 
     /// Inspects the handled items only if `should_rescan` is set. Returns the number of files in all items.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::directory::DirectoryIdentity;
 use super::migration::read_handled_versions;
 use super::observation::MAX_CLOCK_SKEW;
+use super::pause::PauseReason;
 use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
@@ -42,6 +43,9 @@ pub(crate) struct WatchState {
     /// The share numbers of this device that `items` and `unknown_shares` account for.
     pub(super) known_numbers: ShareRanges,
     pub(super) marker_time: ChangeTime,
+    /// The number of earlier removals of this rule. `None` while the group has no other device to store its removal.
+    pub(super) generation: Option<u32>,
+    pub(super) pause: Option<PauseReason>,
     /// The mtimes of the tombstones that the addition of this watch could not delete.
     #[serde(default)]
     pub(super) superseded_tombstones: Vec<SystemTime>,
@@ -198,6 +202,8 @@ impl WatchState {
             earlier_versions: BTreeMap::new(),
             intent: None,
             marker_time,
+            generation: None,
+            pause: None,
             superseded_tombstones: Vec::new(),
             unrecorded_period: None,
             known_numbers: list_own_share_numbers(control),

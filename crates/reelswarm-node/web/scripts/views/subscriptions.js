@@ -6,6 +6,7 @@ import { openConfirmation, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
 import { createLinkOption, parseTags } from "../file-actions.js";
 import { formatPath } from "../format.js";
+import { showError } from "../notifications.js";
 import { createPathPicker } from "../path-picker.js";
 import {
   createButton,
@@ -39,6 +40,9 @@ const WATCHES = {
   describeRule: ({ pattern, tags }) => ["Share", pattern ?? "every export", tags.length && `as ${tags.join(", ")}`],
 };
 
+const UNPROPAGATED_REMOVAL_MESSAGE =
+  "Removed the watch. No other device knows that yet. Until one does, a restore of this disk can revive it.";
+
 const content = createElement("div.cards");
 
 const refreshView = coalesceCalls(async () => {
@@ -51,14 +55,25 @@ async function loadCard(kind) {
   return createCard(kind.title, rules.length ? rules.map((entry) => renderRule(kind, entry)) : emptyState);
 }
 
-function renderRule(kind, { rule_id, is_configured, error, waiting_reason, rule }) {
+function renderRule(kind, { rule_id, is_configured, is_paused, error, waiting_reason, rule }) {
   const title = kind.describeRule(rule).filter(Boolean).join(" ");
   const confirmRemoval = () =>
     openConfirmation({
       title: `Remove “${title}”?`,
       explanation: "Files that were already fetched or shared are not affected.",
       submitLabel: "Remove",
-      onSubmit: () => postJson(`${kind.route}/remove`, { rule_id }).then(refreshView),
+      onSubmit: async () => {
+        const reply = await postJson(`${kind.route}/remove`, { rule_id });
+        if (reply.is_propagated === false) showError(UNPROPAGATED_REMOVAL_MESSAGE);
+        refreshView();
+      },
+    });
+  const confirmResumption = () =>
+    openConfirmation({
+      title: `Resume “${title}”?`,
+      explanation: "Every export that arrives from now on is shared with the whole group.",
+      submitLabel: "Resume",
+      onSubmit: () => postJson("watches/resume", { rule_id }).then(refreshView),
     });
   return createCardRow({
     key: rule_id,
@@ -69,7 +84,10 @@ function renderRule(kind, { rule_id, is_configured, error, waiting_reason, rule 
       error && createElement("p.form-error", {}, formatMessage(error)),
       waiting_reason && createElement("p", {}, formatMessage(waiting_reason)),
     ],
-    buttons: !is_configured && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
+    buttons: [
+      is_paused && createButton("Resume…", confirmResumption),
+      !is_configured && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
+    ],
   });
 }
 
