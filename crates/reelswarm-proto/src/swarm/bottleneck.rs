@@ -21,13 +21,21 @@ pub enum Bottleneck {
     Cpu,
     OtherTransfer,
     SiteLink,
+    /// The link between this device's zone and the rest of its site.
+    SwitchUplink,
     Downlink,
     /// The peers offer no more, or their uplinks are full.
     Sources,
 }
 
-const BOTTLENECKS: [Bottleneck; 5] =
-    [Bottleneck::Disk, Bottleneck::OtherTransfer, Bottleneck::SiteLink, Bottleneck::Downlink, Bottleneck::Sources];
+const BOTTLENECKS: [Bottleneck; 6] = [
+    Bottleneck::Disk,
+    Bottleneck::OtherTransfer,
+    Bottleneck::SiteLink,
+    Bottleneck::SwitchUplink,
+    Bottleneck::Downlink,
+    Bottleneck::Sources,
+];
 
 /// How often each bottleneck was found in about the last second.
 #[derive(Default)]
@@ -56,6 +64,8 @@ pub fn find_bottleneck(exchange: &Exchange, context: &Context<'_>) -> Bottleneck
         Bottleneck::OtherTransfer
     } else if is_saturated && sender_count >= MIN_SENDER_COUNT {
         Bottleneck::Downlink
+    } else if exchange.is_zone_congested {
+        Bottleneck::SwitchUplink
     } else if downlink.is_site_link_congested(piece_bytes, now) {
         Bottleneck::SiteLink
     } else {
@@ -70,6 +80,7 @@ impl fmt::Display for Bottleneck {
             Self::Cpu => "the processor",
             Self::OtherTransfer => "another transfer",
             Self::SiteLink => "the site's link",
+            Self::SwitchUplink => "the uplink of this device's switch",
             Self::Downlink => "this device's link",
             Self::Sources => "its sources",
         })

@@ -4,15 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use reelswarm_crypto::{DeviceId, FileId};
 
 use super::Context;
 use super::discovery::{IMPORTER_ANNOUNCE_INTERVAL, get_announce_interval};
-use super::message::{Assignment, ImporterTable, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
+use super::message::{Assignment, ImporterTable, Report, SwarmId, SwarmMessage, ZoneAssignment};
 use super::piece_set::{STRIPE_COUNT, Stripes};
+use super::profile::Profile;
 use super::relay_roster::RelayRoster;
 use super::rendezvous::Rendezvous;
+use super::site_roles::{Duties, Member, SiteRoles};
+use super::zone_learner::ZoneLearner;
+use crate::version::Appended;
 
 /// Further fetchers of one file in one site get no answer, and turn to the next candidate.
 pub const MAX_FETCHER_COUNT: usize = 4096;
@@ -21,16 +24,17 @@ const MAX_INTRODUCTION_COUNT: usize = 16;
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(2000);
 const TABLE_INTERVAL: Duration = Duration::from_secs(5);
 const TABLE_LIFETIME: Duration = Duration::from_secs(12);
-/// A stripe moves only if that divides its importer's stripes per weight by more than this.
-const MIN_REASSIGNMENT_GAIN: f64 = 1.2;
+/// A fetcher that moves to another zone gets this many neighbours there.
+const MOVE_INTRODUCTION_COUNT: usize = 8;
 
+#[derive(Default)]
 struct Fetcher {
-    import_weight: u8,
     expiry_time: Duration,
-    /// The stripes and remote importers that it was last sent, and when.
-    sent_stripes: Stripes,
+    /// The duties and the importers of other sites and zones that it was last sent, and when.
+    sent_duties: Duties,
     sent_importers: BTreeSet<DeviceId>,
     sent_time: Duration,
+    was_zone_congested: bool,
 }
 
 struct RemoteTable {
@@ -44,7 +48,9 @@ pub struct Coordinator {
     pub creator: DeviceId,
     swarm_id: SwarmId,
     fetchers: BTreeMap<DeviceId, Fetcher>,
-    importers: [Option<DeviceId>; STRIPE_COUNT],
+    /// Has the devices of `fetchers`.
+    roles: SiteRoles,
+    learner: ZoneLearner,
     /// One for each other site. Created with the first table that is sent.
     remote_sites: Option<Vec<Rendezvous>>,
     /// By remote coordinator.
@@ -60,7 +66,8 @@ impl Coordinator {
             creator,
             swarm_id,
             fetchers: BTreeMap::new(),
-            importers: [None; STRIPE_COUNT],
+            roles: SiteRoles::default(),
+            learner: ZoneLearner::default(),
             remote_sites: None,
             remote_tables: BTreeMap::new(),
             next_table_time: Duration::ZERO,
@@ -81,29 +88,37 @@ impl Coordinator {
         device: DeviceId,
         import_weight: u8,
         neighbour_count: u8,
+        report: Option<Report>,
         context: &mut Context<'_>,
     ) {
         if self.fetchers.len() >= MAX_FETCHER_COUNT && !self.fetchers.contains_key(&device) {
             return;
         }
-        let fetcher = self.fetchers.entry(device).or_insert(Fetcher {
-            import_weight,
-            expiry_time: Duration::MAX,
-            sent_stripes: Stripes::NONE,
-            sent_importers: BTreeSet::new(),
-            sent_time: context.now,
-        });
-        (fetcher.import_weight, fetcher.expiry_time) = (import_weight, Duration::MAX);
+        let known_zone = self.roles.members().get(&device).map(|member| member.profile.zone);
+        let mut profile = report.as_ref().map_or(Profile::UNKNOWN, |report| report.profile);
+        let lagging_stripes = report.as_ref().map_or(Stripes::NONE, |report| report.lagging_stripes);
+        // A report that was sent before its sender learned of a move has the latencies of the previous zone.
+        if let Some(report) = report.filter(|_| known_zone.is_none_or(|zone| zone == profile.zone)) {
+            self.learner.record_report(device, &report.paths);
+        }
+        profile.zone = known_zone.unwrap_or(profile.zone);
+        self.roles.insert_member(device, Member { import_weight, profile, lagging_stripes });
+        let fetcher = self.fetchers.entry(device).or_insert(Fetcher { sent_time: context.now, ..Fetcher::default() });
         // Repeating the importers lets the fetcher reopen the exchanges that a partition closed.
         if context.now > fetcher.sent_time + TABLE_INTERVAL {
             fetcher.sent_importers.clear();
             fetcher.sent_time = context.now;
         }
-        self.assign_stripes();
-        let others = self.fetchers.keys().copied().filter(|other| *other != device);
-        let neighbours = others.sample(context.rng, usize::from(neighbour_count).min(MAX_INTRODUCTION_COUNT));
-        self.send_assignment(device, Some(neighbours), context);
-        self.send_changes(context);
+        // Other changes wait for the next tick, so that the work of a large site does not grow with its square.
+        if known_zone.is_none() {
+            self.assign_importers();
+        }
+        let neighbour_count = usize::from(neighbour_count).min(MAX_INTRODUCTION_COUNT);
+        let neighbours = self.roles.sample_neighbours(device, profile, neighbour_count, context.rng);
+        self.send_assignment(device, neighbours, true, context);
+        if known_zone.is_none() {
+            self.send_changes(context);
+        }
     }
 
     pub fn handle_table(
@@ -138,15 +153,27 @@ impl Coordinator {
         }
     }
 
-    pub fn renew_relay(&mut self, device: DeviceId, stripe: u8, neighbour_count: u8, context: &mut Context<'_>) {
-        if let Some(roster) = self.roster.as_mut().filter(|_| !self.fetchers.is_empty()) {
-            roster.renew_lease(device, stripe, neighbour_count, self.fetchers.keys().copied(), context);
+    pub fn renew_relay(
+        &mut self,
+        device: DeviceId,
+        stripe: u8,
+        neighbour_count: u8,
+        report: Option<Report>,
+        context: &mut Context<'_>,
+    ) {
+        let zone = report.as_ref().map(|report| report.profile.zone);
+        if let Some(roster) = self.roster.as_mut().filter(|_| !self.fetchers.is_empty())
+            && roster.renew_lease(device, stripe, neighbour_count, zone, &self.roles, context)
+            && let Some(report) = report
+        {
+            self.learner.record_report(device, &report.paths);
         }
     }
 
     /// Removes a fetcher or a relay.
     pub fn remove_device(&mut self, device: DeviceId) {
         self.fetchers.remove(&device);
+        self.roles.remove_member(device);
         self.roster.iter_mut().for_each(|roster| roster.remove_relay(device));
     }
 
@@ -156,57 +183,71 @@ impl Coordinator {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context<'_>) {
-        self.fetchers.retain(|_, fetcher| context.now < fetcher.expiry_time);
+        for (device, _) in self.fetchers.extract_if(.., |_, fetcher| context.now >= fetcher.expiry_time) {
+            self.roles.remove_member(device);
+        }
         self.remote_tables.retain(|_, table| context.now < table.expiry_time);
         if let Some(roster) = &mut self.roster {
-            roster.recruit_relays(
-                self.fetchers.iter().map(|(device, fetcher)| (*device, fetcher.import_weight == 0)),
-                context,
-            );
+            roster.recruit_relays(&self.roles, context);
         }
-        self.assign_stripes();
+        self.roles.judge_importers(context.now);
+        if self.learner.is_round_due(context.now) {
+            self.learn_zones(context);
+        }
+        self.assign_importers();
         self.send_changes(context);
     }
 
-    /// Spreads the stripes over the fetchers in proportion to their weights, moving as few as possible.
-    fn assign_stripes(&mut self) {
-        for stripe in 0..STRIPE_COUNT {
-            let compute_load = |device: DeviceId, added_count: u32| {
-                let weight = f64::from(self.fetchers.get(&device)?.import_weight.clamp(1, MAX_IMPORT_WEIGHT));
-                let stripe_count = self.get_stripes(device).0.count_ones() + added_count;
-                Some((f64::from(stripe_count) * f64::from(MAX_IMPORT_WEIGHT) / weight, device))
-            };
-            let current = self.importers[stripe].and_then(|device| compute_load(device, 0));
-            if current.is_some_and(|(load, _)| load <= MIN_REASSIGNMENT_GAIN) {
-                continue;
+    fn learn_zones(&mut self, context: &mut Context<'_>) {
+        let members = self.roles.members().iter().filter(|(_, member)| member.profile != Profile::UNKNOWN);
+        let fetchers = members.map(|(device, member)| (*device, member.profile.zone));
+        let nodes = self.roster.iter().flat_map(RelayRoster::iterate_zones).chain(fetchers).collect();
+        let round = self.learner.run_round(&nodes, context.rng, context.now);
+        round.moves.iter().for_each(|(device, zone)| self.roles.set_zone(*device, *zone));
+        self.assign_importers();
+        // Each fetcher is listed, so that it learns of a change in its zone's congestion.
+        let mut introductions = BTreeMap::from_iter(self.fetchers.keys().map(|device| (*device, Vec::new())));
+        for (device, zone) in round.moves {
+            if let Some(Member { profile, .. }) = self.roles.members().get(&device) {
+                introductions.insert(
+                    device,
+                    self.roles.sample_neighbours(device, *profile, MOVE_INTRODUCTION_COUNT, context.rng),
+                );
+            } else if let Some(roster) = &mut self.roster {
+                roster.move_relay(device, zone, &self.roles, context);
             }
-            let others = self.fetchers.keys().filter_map(|device| compute_load(*device, 1));
-            let candidates =
-                current.into_iter().chain(others.map(|(load, device)| (load * MIN_REASSIGNMENT_GAIN, device)));
-            let importer = candidates.min_by(|first, second| first.0.total_cmp(&second.0)).map(|(_, device)| device);
-            if std::mem::replace(&mut self.importers[stripe], importer) != importer {
-                self.next_table_time = Duration::ZERO;
+        }
+        round.probes.into_iter().for_each(|[device, target]| introductions.entry(device).or_default().push(target));
+        for (device, neighbours) in introductions {
+            match &self.roster {
+                Some(roster) if !self.fetchers.contains_key(&device) => {
+                    roster.send_recruitment(device, neighbours, context)
+                }
+                _ => self.send_assignment(device, neighbours, false, context),
             }
         }
     }
 
-    fn get_stripes(&self, device: DeviceId) -> Stripes {
-        Stripes(self.importers.iter().rev().fold(0, |bits, importer| bits << 1 | u8::from(*importer == Some(device))))
+    fn assign_importers(&mut self) {
+        if self.roles.assign_importers() {
+            self.next_table_time = Duration::ZERO;
+        }
     }
 
     fn build_table(&self) -> ImporterTable {
-        self.importers.iter().copied().collect::<Option<Box<[_]>>>()?.try_into().ok()
+        self.roles.site_importers().iter().copied().collect::<Option<Box<[_]>>>()?.try_into().ok()
     }
 
     fn send_changes(&mut self, context: &mut Context<'_>) {
-        let sent_importers = self.fetchers.iter().filter(|(_, fetcher)| fetcher.sent_stripes != Stripes::NONE);
+        let sent_importers = self.fetchers.iter().filter(|(_, fetcher)| fetcher.sent_duties.is_importer());
         let devices: BTreeSet<DeviceId> =
-            sent_importers.map(|(device, _)| *device).chain(self.importers.into_iter().flatten()).collect();
-        devices.into_iter().for_each(|device| self.send_assignment(device, None, context));
+            sent_importers.map(|(device, _)| *device).chain(self.roles.iterate_importers()).collect();
+        devices.into_iter().for_each(|device| self.send_assignment(device, Vec::new(), false, context));
 
         let table @ Some(_) = self.build_table() else { return };
         // A site without a fetcher that can relay only answers the others.
-        if context.directory.has_log_backlog() || self.fetchers.values().all(|fetcher| fetcher.import_weight == 0) {
+        if context.directory.has_log_backlog() || self.roles.members().values().all(|member| member.import_weight == 0)
+        {
             return;
         }
         let (is_due, fetcher_count) = (context.now >= self.next_table_time, self.fetcher_count());
@@ -230,29 +271,42 @@ impl Coordinator {
         }
     }
 
-    /// Sends the reply to an announcement if `neighbours` is given, and otherwise only a change.
-    fn send_assignment(&mut self, device: DeviceId, neighbours: Option<Vec<DeviceId>>, context: &mut Context<'_>) {
-        let (stripes, fetcher_count) = (self.get_stripes(device), self.fetcher_count());
+    /// Unless it is the reply to an announcement, it sends only a change.
+    fn send_assignment(
+        &mut self,
+        device: DeviceId,
+        neighbours: Vec<DeviceId>,
+        is_reply: bool,
+        context: &mut Context<'_>,
+    ) {
+        let (duties, fetcher_count) = (self.roles.get_duties(device), self.fetcher_count());
         let Some(fetcher) = self.fetchers.get_mut(&device) else { return };
-        let importers: BTreeSet<DeviceId> = self
-            .remote_tables
-            .values()
-            .flat_map(|table| stripes.iterate_indexes().map(|stripe| table.importers[stripe]))
-            .collect();
-        let mut peers: Vec<DeviceId> = importers.difference(&fetcher.sent_importers).copied().collect();
-        if neighbours.is_none() && peers.is_empty() && stripes == fetcher.sent_stripes {
+        let (stripes, mut importers) =
+            (duties.site_stripes, self.roles.list_zone_partners(device, duties.zone_stripes));
+        importers.extend(
+            self.remote_tables
+                .values()
+                .flat_map(|table| stripes.iterate_indexes().map(|stripe| table.importers[stripe])),
+        );
+        let peers = Vec::from_iter(importers.difference(&fetcher.sent_importers).copied().chain(neighbours));
+        let is_congested = self.learner.is_congested(duties.zone);
+        let has_same_zone_state = std::mem::replace(&mut fetcher.was_zone_congested, is_congested) == is_congested;
+        if !is_reply && peers.is_empty() && duties == fetcher.sent_duties && has_same_zone_state {
             return;
         }
         let interval =
-            if stripes == Stripes::NONE { get_announce_interval(fetcher_count) } else { IMPORTER_ANNOUNCE_INTERVAL };
-        if neighbours.is_some() || (stripes == Stripes::NONE) != (fetcher.sent_stripes == Stripes::NONE) {
+            if duties.is_importer() { IMPORTER_ANNOUNCE_INTERVAL } else { get_announce_interval(fetcher_count) };
+        if is_reply || duties.is_importer() != fetcher.sent_duties.is_importer() {
             fetcher.expiry_time = context.now + interval + ANNOUNCE_TIMEOUT;
         }
-        (fetcher.sent_stripes, fetcher.sent_importers) = (stripes, importers);
-        peers.extend(neighbours.into_iter().flatten());
+        (fetcher.sent_duties, fetcher.sent_importers) = (duties, importers);
+        let equals = self.roles.iterate_equals(self.roles.members()[&device].profile).filter(|other| *other != device);
+        let equal_count = equals.take(MAX_INTRODUCTION_COUNT).count() as u8;
+        let zone =
+            Appended(Some(ZoneAssignment { id: duties.zone, stripes: duties.zone_stripes, equal_count, is_congested }));
         let crowd_size =
             self.remote_tables.values().map(|table| table.fetcher_count).fold(fetcher_count, u32::saturating_add);
-        let assignment = Assignment { stripes, peers, fetcher_count, crowd_size };
+        let assignment = Assignment { stripes, peers, fetcher_count, crowd_size, zone };
         context.send(device, SwarmMessage::Assignment(self.swarm_id, assignment));
     }
 }

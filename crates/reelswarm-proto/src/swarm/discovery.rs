@@ -14,12 +14,15 @@ use super::delta::DeltaMode;
 use super::direct_import::{DirectImport, MAX_IMPORT_DELAY};
 use super::exchange::Exchange;
 use super::import_fitness::{ImportFitness, MIN_IMPORT_WEIGHT};
-use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
+use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage, ZoneAssignment};
 use super::peer::Peer;
 use super::piece_set::Stripes;
+use super::profile::ZoneId;
 use super::relay_roster::MIN_FETCHER_COUNT;
 use super::rendezvous::Rendezvous;
+use super::reporter::Reporter;
 use super::traffic_class::TrafficClass;
+use crate::version::Appended;
 
 /// Each fetcher dials this many neighbours and is dialed by as many on average.
 const INITIAL_NEIGHBOUR_COUNT: usize = 8;
@@ -54,6 +57,9 @@ pub struct Discovery {
     /// Whether the file had few holders at the start, as a new one does.
     is_scarce: bool,
     assigned_stripes: Option<Stripes>,
+    /// `None` until a coordinator answers that knows of zones.
+    zone: Option<ZoneAssignment>,
+    reporter: Reporter,
     assignment_deadline: Duration,
     fetcher_count: u32,
     last_announce_time: Option<Duration>,
@@ -87,6 +93,8 @@ impl Discovery {
             rendezvous: create_rendezvous(exchange, context),
             is_scarce,
             assigned_stripes: None,
+            zone: None,
+            reporter: Reporter::new(context.now),
             assignment_deadline: context.now + assignment_timeout,
             fetcher_count: 1,
             last_announce_time: None,
@@ -115,6 +123,14 @@ impl Discovery {
         self.assigned_stripes = Some(assignment.stripes);
         self.fetcher_count = assignment.fetcher_count.min(super::coordinator::MAX_FETCHER_COUNT as u32);
         exchange.import_stripes = assignment.stripes;
+        self.zone = assignment.zone.0;
+        exchange.zone_stripes = self.zone.unwrap_or_default().stripes;
+        exchange.is_zone_congested = self.zone.unwrap_or_default().is_congested;
+        match self.zone {
+            Some(zone) => exchange.set_zone(zone.id, context),
+            // The device keeps its zone for other files.
+            None => exchange.profile.zone = ZoneId::REST,
+        }
         exchange.demand.crowd_exponent = exchange.demand.crowd_exponent.max(assignment.crowd_size.max(1).ilog2() as u8);
         for peer in assignment.peers.into_iter().take(MAX_ASSIGNED_PEER_COUNT) {
             // The coordinator repeats the importers of other sites.
@@ -127,7 +143,6 @@ impl Discovery {
 
     pub fn advance(&mut self, exchange: &mut Exchange, context: &mut Context<'_>) {
         let now = context.now;
-        let neighbour_count = exchange.peers.iter().filter(|peer| peer.is_mesh() && !peer.is_relay).count();
         let stall_timeout = STALL_TIMEOUT + get_announce_interval(self.fetcher_count).mul_f64(self.stall_rank);
         if now > exchange.last_progress_time.max(self.last_stall_time) + stall_timeout {
             self.last_stall_time = now;
@@ -158,7 +173,7 @@ impl Discovery {
         if exchange.import_stripes != Stripes::NONE && !exchange.is_yielding && now >= self.next_holder_dial_time {
             self.dial_holders(exchange, context);
         }
-        self.announce(exchange, neighbour_count, context);
+        self.announce(exchange, context);
     }
 
     pub fn leave_coordinator(&self, swarm_id: SwarmId, context: &mut Context<'_>) {
@@ -169,43 +184,55 @@ impl Discovery {
 
     /// An importer lets its stripes expire instead of leaving, since its site is about to finish too.
     pub fn handle_completion(&self, swarm_id: SwarmId, context: &mut Context<'_>) {
-        if self.assigned_stripes == Some(Stripes::NONE) || self.fetcher_count == 1 {
+        if !self.may_be_importer() || self.fetcher_count == 1 {
             self.leave_coordinator(swarm_id, context);
         }
     }
 
-    fn announce(&mut self, exchange: &mut Exchange, neighbour_count: usize, context: &mut Context<'_>) {
+    fn announce(&mut self, exchange: &mut Exchange, context: &mut Context<'_>) {
         let now = context.now;
+        self.reporter.monitor.update_sample(exchange, now);
         let import_weight = self.measure_import_weight(exchange, context);
         let missing_neighbour_count = match self.last_announce_time {
             None => INITIAL_NEIGHBOUR_COUNT,
-            Some(_) => {
-                MIN_NEIGHBOUR_COUNT.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count)
-            }
+            Some(_) => self.count_missing_neighbours(exchange),
         };
-        let is_urgent = self.assigned_stripes != Some(Stripes::NONE)
+        let is_urgent = self.may_be_importer()
             || missing_neighbour_count > 0
             || import_weight.abs_diff(self.announced_weight) > MAX_IMPORT_WEIGHT / 2;
         let interval = if is_urgent { IMPORTER_ANNOUNCE_INTERVAL } else { get_announce_interval(self.fetcher_count) };
-        let is_due = self.last_announce_time.is_none_or(|time| now >= time + interval);
+        let is_due = self.last_announce_time.is_none_or(|time| now >= time + interval)
+            || (self.zone.is_some() && self.reporter.has_news(exchange, now));
         if is_due {
             (self.last_announce_time, self.announced_weight) = (Some(now), import_weight);
             // The site of a device that has just joined may have become known.
             self.rendezvous.update_candidates(create_rendezvous(exchange, context));
             exchange.peers.iter_mut().for_each(|peer| peer.is_same_site = context.directory.is_same_site(peer.id));
         }
+        let (swarm_id, neighbour_count, mut report) = (exchange.swarm_id, missing_neighbour_count as u8, None);
         for coordinator in self.rendezvous.poll_recipients(is_due, now) {
-            let neighbour_count = missing_neighbour_count as u8;
-            context.send(
-                *coordinator,
-                SwarmMessage::Announce { swarm_id: exchange.swarm_id, import_weight, neighbour_count },
-            );
+            let report = Appended(Some(report.get_or_insert_with(|| self.reporter.take_report(exchange, now)).clone()));
+            context.send(*coordinator, SwarmMessage::Announce { swarm_id, import_weight, neighbour_count, report });
         }
         if let Some(coordinator) =
             self.rendezvous.recipients().last().filter(|_| is_due && self.needs_relays(exchange, context))
         {
             context.send(*coordinator, SwarmMessage::RequestRelays(exchange.file_id));
         }
+    }
+
+    fn may_be_importer(&self) -> bool {
+        self.assigned_stripes != Some(Stripes::NONE) || self.zone.is_some_and(|zone| zone.stripes != Stripes::NONE)
+    }
+
+    /// If the coordinator selects them so, only the neighbours count that are in this zone and can keep up.
+    fn count_missing_neighbours(&self, exchange: &Exchange) -> usize {
+        let is_equal = |peer: &Peer| !peer.is_in_other_zone && peer.rate_order.is_ge();
+        let is_counted = |peer: &&Peer| peer.is_mesh() && !peer.is_relay && (self.zone.is_none() || is_equal(peer));
+        let available_count = self.zone.map_or(self.fetcher_count.saturating_sub(1), |zone| zone.equal_count.into());
+        MIN_NEIGHBOUR_COUNT
+            .min(available_count as usize)
+            .saturating_sub(exchange.peers.iter().filter(is_counted).count())
     }
 
     fn needs_relays(&self, exchange: &Exchange, context: &Context<'_>) -> bool {
@@ -219,7 +246,7 @@ impl Discovery {
 
     /// Returns 0 if the device would relay nothing worth a dial to another site.
     fn measure_import_weight(&mut self, exchange: &Exchange, context: &Context<'_>) -> u8 {
-        match self.fitness.measure_weight(exchange, self.assigned_stripes.unwrap_or_default(), context) {
+        match self.fitness.measure_weight(exchange, self.zone.is_some(), context) {
             _ if exchange.has_slow_uplink => 0,
             // With a weight, its site asks for the importers of the other sites, which relieve the sharer.
             _ if exchange.is_partial() => self.is_scarce.into(),

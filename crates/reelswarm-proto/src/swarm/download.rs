@@ -41,7 +41,9 @@ impl Exchange {
         if header.is_offer && peer.received_offers.len() < MAX_OFFER_COUNT {
             peer.received_offers.push_back(None);
         }
-        self.is_mesh_stalled &= !peer.is_mesh();
+        self.is_mesh_stalled &= !peer.is_in_zone();
+        peer.path.add_latency(now - claim.time);
+        self.capacity.record_download();
 
         let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
         let (delay, latency_seconds) = (link.record_arrival(header.send_time, now), (now - claim.time).as_secs_f64());
@@ -50,6 +52,9 @@ impl Exchange {
         context.downlink.record_piece(self.swarm_id, route, now);
         context.downlink.record_piece_delay(self.swarm_id, delay.as_secs_f64());
         context.downlink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
+        if peer.is_in_other_zone {
+            self.record_zone_latency(now - claim.time);
+        }
         is_timely
     }
 
@@ -78,7 +83,12 @@ impl Exchange {
             {
                 let peer = &self.peers[peer_index];
                 let route = peer.get_route(self.is_source);
-                let is_busy = is_paused || (claim_counts[Route::Mesh as usize] >= mesh_size && peer.is_mesh());
+                let is_full = if peer.is_in_other_zone {
+                    self.is_zone_window_full(mesh_size)
+                } else {
+                    peer.is_mesh() && claim_counts[Route::Mesh as usize] >= mesh_size
+                };
+                let is_busy = is_paused || is_full;
                 let answer = self.answer_offer(peer_index, is_busy, context);
                 claim_counts[route as usize] += usize::from(matches!(answer, Answer::Claim(_)));
                 self.peers[peer_index].pending_update.answers.push(answer);
@@ -97,17 +107,21 @@ impl Exchange {
         };
         let senders = self.peers.iter().enumerate().filter(|(_, peer)| can_answer(peer));
         senders
-            .min_by_key(|(_, peer)| (peer.is_mesh(), peer.claims.len(), peer.last_message_time))
+            .min_by_key(|(_, peer)| (peer.is_mesh(), peer.is_in_zone(), peer.claims.len(), peer.last_message_time))
             .map(|(peer_index, _)| peer_index)
     }
 
     fn answer_offer(&mut self, peer_index: usize, is_busy: bool, context: &mut Context<'_>) -> Answer {
         let suggested_index = self.peers[peer_index].received_offers.pop_front().flatten();
         let (sender, now) = (&self.peers[peer_index], context.now);
-        // A piece that has entered the site is not imported again. A reader also spares a source in its own site.
+        // A piece that has entered the site or the zone is not imported again. A reader also spares a source in its own site.
         let spares_sender = sender.is_source && self.is_selective();
         let is_import = !sender.is_same_site || spares_sender;
-        let is_closer = |peer: &&Peer| is_import && !self.is_mesh_stalled && peer.is_reliable_neighbour(now);
+        let is_closer = |peer: &&Peer| {
+            (is_import || (sender.is_in_other_zone && !sender.is_probed() && peer.is_in_zone()))
+                && !self.is_mesh_stalled
+                && peer.is_reliable_neighbour(now)
+        };
         // Rarity counts only among the peers that could get the piece from this device next.
         let is_competitor = |peer: &&Peer| {
             peer.is_mesh() == sender.is_mesh()
@@ -136,7 +150,9 @@ impl Exchange {
                 }
 
                 self.picker.record_claim(index);
-                self.peers[peer_index].claims.push_back(PieceInFlight { index, time: now });
+                let peer = &mut self.peers[peer_index];
+                peer.probe_count = peer.probe_count.saturating_sub(1);
+                peer.claims.push_back(PieceInFlight { index, time: now });
                 Answer::Claim(index)
             }
         }
@@ -164,8 +180,11 @@ impl Exchange {
         for peer in self.peers.iter_mut().filter(|peer| !peer.claims.is_empty()) {
             let window = context.downlink.get_window(peer.get_route(self.is_source));
             // Inside a site, a long minimum latency indicates a slow peer, not a distant one.
-            let round_trip_seconds =
-                if peer.is_same_site { 0.0 } else { context.links.get_link(peer.id).round_trip_seconds() };
+            let round_trip_seconds = match (peer.is_same_site, peer.is_in_other_zone) {
+                (true, false) => 0.0,
+                (true, true) => self.zone_latency.value(),
+                (false, _) => context.links.get_link(peer.id).round_trip_seconds(),
+            };
             let timeout = window.compute_timeout(round_trip_seconds);
             while let Some(claim) = peer.claims.pop_front_if(|claim| context.now > claim.time + timeout) {
                 late_indexes.push(claim.index);

@@ -10,6 +10,7 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
 use super::Context;
 use super::bottleneck::{BottleneckMeter, find_bottleneck};
+use super::capacity::CapacityMeter;
 use super::delay::MAX_DELAY;
 use super::delta::DeltaMode;
 use super::message::{Interest, SwarmId, SwarmMessage, Update};
@@ -17,9 +18,11 @@ use super::meter::{MovingAverage, RateMeter};
 use super::peer::Peer;
 use super::piece_picker::PiecePicker;
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
+use super::profile::Profile;
 use super::stripe_router::StripeRouter;
 use super::traffic_class::Demand;
 use super::window::Route;
+use crate::version::Appended;
 
 /// The limit on the unanswered offers of one peer.
 pub const MAX_OFFER_COUNT: usize = 1024;
@@ -44,6 +47,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(45);
 const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer that sent a bad piece or broke the protocol is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(30);
+const INITIAL_ZONE_LATENCY_SECONDS: f64 = 0.4;
 /// A reader tells the sharer of this many ranges, those with the earliest deadlines.
 const MAX_PRIORITY_RANGE_COUNT: usize = 4;
 
@@ -70,6 +74,15 @@ pub struct Exchange {
     /// The stripes that this device accepts from its mesh, which is one for a relay, and from outside it.
     mesh_stripes: Stripes,
     pub import_stripes: Stripes,
+    /// The stripes that it accepts from the neighbours in other zones.
+    pub zone_stripes: Stripes,
+    /// Of the claims from those neighbours, in seconds.
+    pub zone_latency: MovingAverage,
+    /// Whether it has fewer pieces of `zone_stripes` than of the others.
+    pub are_zone_stripes_behind: bool,
+    pub is_zone_congested: bool,
+    pub profile: Profile,
+    pub capacity: CapacityMeter,
     /// Imports pieces even if a mesh neighbour claims to have them.
     pub is_mesh_stalled: bool,
     /// Claims the next pieces of a reader from a source, instead of those that the source suggests.
@@ -82,14 +95,21 @@ pub struct Exchange {
     /// This file's share of `MAX_BUFFERED_BYTES`, in pieces.
     pub max_buffered_count: usize,
     /// The fraction of recent ticks at which the uplink was saturated at a low rate.
-    slow_fraction: MovingAverage,
+    pub slow_fraction: MovingAverage,
     /// The pieces that the fetchers of its mesh announce.
     neighbour_rate: RateMeter,
     ban_end_times: BTreeMap<DeviceId, Duration>,
 }
 
 impl Exchange {
-    pub fn new(file_id: FileId, layout: PieceLayout, is_source: bool, mesh_stripes: Stripes, now: Duration) -> Self {
+    pub fn new(
+        file_id: FileId,
+        layout: PieceLayout,
+        is_source: bool,
+        mesh_stripes: Stripes,
+        context: &Context<'_>,
+    ) -> Self {
+        let (now, link) = (context.now, *context.learned_link);
         Self {
             file_id,
             swarm_id: file_id.into(),
@@ -106,6 +126,17 @@ impl Exchange {
             demand: Demand::default(),
             mesh_stripes,
             import_stripes: Stripes::NONE,
+            zone_stripes: Stripes::NONE,
+            are_zone_stripes_behind: false,
+            is_zone_congested: false,
+            zone_latency: MovingAverage::new(INITIAL_ZONE_LATENCY_SECONDS),
+            profile: Profile {
+                zone: link.zone,
+                proven_rate: link.rate,
+                is_relay: mesh_stripes != Stripes::ALL,
+                ..Profile::UNKNOWN
+            },
+            capacity: CapacityMeter::new(link.rate),
             is_mesh_stalled: false,
             is_reader_overdue: false,
             has_slow_uplink: false,
@@ -252,6 +283,11 @@ impl Exchange {
             return Err(ProtocolViolation);
         }
         peer.relay_cost = update.relay_cost;
+        if let Some(profile) = update.profile.0
+            && peer.profile.replace(profile).is_some_and(|previous| previous.zone != profile.zone)
+        {
+            peer.probe_count = 0;
+        }
         let link = context.links.get_link(peer.id);
         let message_delay = *peer.message_delay.insert(link.record_arrival(update.send_time, context.now));
         context.downlink.record_message_delay(peer.is_same_site, message_delay.min(MAX_DELAY).as_secs_f64());
@@ -273,7 +309,8 @@ impl Exchange {
             let previous_interest = std::mem::replace(&mut self.peers[peer_index].interest, interest);
             let peer = &mut self.peers[peer_index];
             if interest.stripes != Stripes::NONE {
-                peer.is_relay = peer.get_route(self.is_source) == Route::Mesh && interest.stripes != Stripes::ALL;
+                let is_relay = peer.profile.map_or(interest.stripes != Stripes::ALL, |profile| profile.is_relay);
+                peer.is_relay = peer.get_route(self.is_source) == Route::Mesh && is_relay;
             }
             self.recompute_useful_pieces(peer_index);
             // Imports that were declined because this neighbour has the pieces are needed now.
@@ -288,7 +325,7 @@ impl Exchange {
     pub fn record_peer_pieces(&mut self, peer_index: usize, new_pieces: &PieceRuns, now: Duration) {
         let peer = &mut self.peers[peer_index];
         // A first announcement, or one after a silence, says nothing about the present rate.
-        if peer.is_mesh() && peer.is_fetching() {
+        if sets_pace(peer) {
             let seconds = (now - peer.last_message_time).as_secs_f64().max(1.0);
             self.neighbour_rate.add_amount(new_pieces.count_pieces() as f64 / seconds, now);
         }
@@ -325,6 +362,7 @@ impl Exchange {
         if self.is_yielding || self.picker.missing_count() == 0 || context.downlink.is_paused(self.swarm_id, now) {
             self.last_progress_time = now;
         }
+        self.update_standing(context);
         self.detect_slow_uplink(context);
         self.expire_claims(context);
         self.update_demands(context);
@@ -349,7 +387,7 @@ impl Exchange {
     fn detect_slow_uplink(&mut self, context: &Context<'_>) {
         let (now, uplink) = (context.now, &context.uplink);
         // The queue of a slow uplink delays this device's claims, so its own download may be slow too.
-        let neighbour_count = self.peers.iter().filter(|peer| peer.is_mesh() && peer.is_fetching()).count();
+        let neighbour_count = self.peers.iter().filter(|peer| sets_pace(peer)).count();
         let neighbour_rate = self.neighbour_rate.get_rate(now) * context.downlink.get_payload_bytes(self.swarm_id)
             / neighbour_count.max(1) as f64;
         let crowd_rate = neighbour_rate.max(context.downlink.rate().get_peak_rate(now));
@@ -453,10 +491,18 @@ impl Exchange {
 
     fn update_interests(&mut self) {
         let is_fetching = self.is_fetching();
+        let ignores_zones = self.is_mesh_stalled || self.is_selective();
         for peer in &mut self.peers {
+            peer.is_in_other_zone = peer.is_open
+                && peer.get_route(self.is_source) == Route::Mesh
+                && peer.get_profile().zone != self.profile.zone;
+            if peer.sent_profile.replace(self.profile) != Some(self.profile) {
+                peer.pending_update.profile = Appended(Some(self.profile));
+            }
             let stripes = match (is_fetching, peer.is_mesh()) {
                 (false, _) => Stripes::NONE,
                 _ if peer.is_relay && self.delta_mode == DeltaMode::Rebuilding => Stripes::NONE,
+                _ if peer.is_in_other_zone && !peer.is_probed() && !ignores_zones => self.zone_stripes,
                 (true, true) => self.mesh_stripes,
                 (true, false) => self.import_stripes,
             };
@@ -489,4 +535,9 @@ impl Exchange {
             ..std::mem::take(&mut peer.pending_update)
         }
     }
+}
+
+/// Returns whether this device's uplink should keep up with the download of `peer`.
+fn sets_pace(peer: &Peer) -> bool {
+    peer.is_mesh() && peer.is_fetching() && peer.rate_order.is_le()
 }

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::delay::Timestamp;
 use super::delta::DeltaNotice;
 use super::piece_set::{PieceRuns, STRIPE_COUNT, Stripes};
+use super::profile::{PathSample, Profile, ZoneId};
 use super::traffic_class::Demand;
+use crate::version::Appended;
 
 /// A hash of a file ID. It replaces the ID in the messages that accompany every piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub enum SwarmMessage {
         swarm_id: SwarmId,
         import_weight: u8,
         neighbour_count: u8,
+        #[serde(default, skip_serializing_if = "Appended::is_absent")]
+        report: Appended<Report>,
     },
     Assignment(SwarmId, Assignment),
     Leave(SwarmId),
@@ -71,6 +75,8 @@ pub enum SwarmMessage {
         swarm_id: SwarmId,
         stripe: u8,
         neighbour_count: u8,
+        #[serde(default, skip_serializing_if = "Appended::is_absent")]
+        report: Appended<Report>,
     },
     /// A relay or a reader has dropped this piece. It also refuses a claim of it.
     Withdraw(SwarmId, u32),
@@ -88,9 +94,10 @@ impl SwarmMessage {
             Self::Update(_, update) => update.compute_cost(),
             Self::Assignment(_, assignment) => COORDINATION_COST + OPEN_COST * assignment.peers.len(),
             Self::Recruit(recruitment) => OPEN_COST * (1 + recruitment.neighbours.len()),
-            Self::Announce { .. } | Self::Importers { .. } | Self::RequestRelays(_) | Self::Relaying { .. } => {
-                COORDINATION_COST
+            Self::Announce { report, .. } | Self::Relaying { report, .. } => {
+                COORDINATION_COST + report.0.as_ref().map_or(0, |report| report.paths.len())
             }
+            Self::Importers { .. } | Self::RequestRelays(_) => COORDINATION_COST,
             Self::Prioritize(..) | Self::Delta(..) => COORDINATION_COST,
             Self::Withdraw(..) => 1,
             Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
@@ -115,6 +122,9 @@ pub struct Update {
     pub queueing_ms: Option<u16>,
     /// The same for its latest message, which unlike a piece waits only in the queues of the links.
     pub message_queueing_ms: Option<u16>,
+    /// Present if it has changed.
+    #[serde(default, skip_serializing_if = "Appended::is_absent")]
+    pub profile: Appended<Profile>,
 }
 
 /// What a device accepts from one peer.
@@ -164,6 +174,9 @@ pub struct Recruitment {
     pub stripe: u8,
     /// Fetchers of this site to exchange pieces with.
     pub neighbours: Vec<DeviceId>,
+    /// The zone of the relay, once it has reported its own.
+    #[serde(default, skip_serializing_if = "Appended::is_absent")]
+    pub zone: Appended<ZoneId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -175,4 +188,26 @@ pub struct Assignment {
     /// In this site, and in all sites.
     pub fetcher_count: u32,
     pub crowd_size: u32,
+    #[serde(default, skip_serializing_if = "Appended::is_absent")]
+    pub zone: Appended<ZoneAssignment>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ZoneAssignment {
+    pub id: ZoneId,
+    /// The stripes that the fetcher imports from the other zones of its site.
+    pub stripes: Stripes,
+    /// The other fetchers of the zone that are not slower than this one, up to 16.
+    pub equal_count: u8,
+    /// Whether the link between the zone and the rest of the site is a bottleneck now.
+    pub is_congested: bool,
+}
+
+/// What a fetcher or a relay has measured, for its coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub profile: Profile,
+    /// The stripes that reach it more slowly than the others.
+    pub lagging_stripes: Stripes,
+    pub paths: Vec<PathSample>,
 }

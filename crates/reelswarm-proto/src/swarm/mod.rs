@@ -6,6 +6,7 @@
 //! order, and any loss must be followed by [`Swarm::handle_disconnect`].
 
 mod bottleneck;
+mod capacity;
 mod coordinator;
 mod delay;
 mod delta;
@@ -19,19 +20,27 @@ mod log_precedence;
 mod message;
 mod meter;
 mod open_requests;
+mod path_graph;
 mod peer;
 mod peer_link;
 mod piece_picker;
 mod piece_set;
 mod priority_ranges;
+mod probe_planner;
+mod profile;
 mod relay_roster;
 mod rendezvous;
+mod reporter;
+mod site_roles;
+mod standing;
+mod stripe_monitor;
 mod stripe_relay;
 mod stripe_router;
 mod traffic_class;
 mod upload;
 mod volunteering;
 mod window;
+mod zone_learner;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -53,6 +62,7 @@ use self::peer_link::PeerLinks;
 pub use self::piece_picker::PieceRequest;
 use self::piece_set::Stripes;
 pub use self::priority_ranges::PriorityRanges;
+pub use self::profile::{LearnedLink, RateLevel, ZoneId};
 use self::rendezvous::Rendezvous;
 pub use self::traffic_class::{Demand, TrafficClass};
 use self::volunteering::Volunteer;
@@ -117,6 +127,7 @@ struct Context<'a> {
     directory: &'a dyn SwarmDirectory,
     rng: &'a mut StdRng,
     links: &'a mut PeerLinks,
+    learned_link: &'a mut LearnedLink,
     uplink: &'a mut LinkScheduler,
     downlink: &'a mut LinkScheduler,
     actions: &'a mut VecDeque<SwarmAction>,
@@ -141,6 +152,7 @@ struct Environment<D> {
     directory: D,
     rng: StdRng,
     links: PeerLinks,
+    learned_link: LearnedLink,
     uplink: LinkScheduler,
     downlink: LinkScheduler,
     actions: VecDeque<SwarmAction>,
@@ -155,6 +167,7 @@ impl<D: SwarmDirectory> Environment<D> {
             directory: &self.directory,
             rng: &mut self.rng,
             links: &mut self.links,
+            learned_link: &mut self.learned_link,
             uplink: &mut self.uplink,
             downlink: &mut self.downlink,
             actions: &mut self.actions,
@@ -186,6 +199,7 @@ impl<D: SwarmDirectory> Swarm<D> {
                 directory,
                 rng,
                 links: PeerLinks::default(),
+                learned_link: LearnedLink::default(),
                 uplink: LinkScheduler::new(Direction::Up),
                 downlink: LinkScheduler::new(Direction::Down),
                 actions: VecDeque::new(),
@@ -196,6 +210,15 @@ impl<D: SwarmDirectory> Swarm<D> {
             volunteer: Volunteer::default(),
             delta_modes: BTreeMap::new(),
         }
+    }
+
+    pub fn learned_link(&self) -> LearnedLink {
+        self.environment.learned_link
+    }
+
+    /// Applies to the files that are added later.
+    pub fn set_learned_link(&mut self, learned_link: LearnedLink) {
+        self.environment.learned_link = learned_link;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -280,7 +303,7 @@ impl<D: SwarmDirectory> Swarm<D> {
         let requests = self.open_requests.take_requests(file_id);
         self.remove_file(file_id, now);
         let context = &mut self.environment.create_context(now);
-        let mut exchange = Exchange::new(file_id, layout, role == Role::Source, mesh_stripes, now);
+        let mut exchange = Exchange::new(file_id, layout, role == Role::Source, mesh_stripes, context);
         if let Role::Fetcher(class) = role {
             exchange.demand.class = class;
         }
@@ -390,9 +413,9 @@ impl<D: SwarmDirectory> Swarm<D> {
                 }
                 _ => context.send(peer, SwarmMessage::Leave(swarm_id)),
             },
-            SwarmMessage::Announce { swarm_id, import_weight, neighbour_count } => {
+            SwarmMessage::Announce { swarm_id, import_weight, neighbour_count, report } => {
                 if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id, peer) {
-                    coordinator.handle_announce(peer, import_weight, neighbour_count, context);
+                    coordinator.handle_announce(peer, import_weight, neighbour_count, report.0, context);
                 }
             }
             SwarmMessage::Importers { swarm_id, is_reply, table, fetcher_count } => {
@@ -411,10 +434,10 @@ impl<D: SwarmDirectory> Swarm<D> {
                     .and_modify(|coordinator| coordinator.handle_relay_request(peer, file_id, context));
             }
             SwarmMessage::Recruit(recruitment) => self.handle_recruitment(peer, recruitment, now),
-            SwarmMessage::Relaying { swarm_id, stripe, neighbour_count } => {
-                self.coordinators
-                    .entry(swarm_id)
-                    .and_modify(|coordinator| coordinator.renew_relay(peer, stripe, neighbour_count, context));
+            SwarmMessage::Relaying { swarm_id, stripe, neighbour_count, report } => {
+                self.coordinators.entry(swarm_id).and_modify(|coordinator| {
+                    coordinator.renew_relay(peer, stripe, neighbour_count, report.0, context)
+                });
             }
             SwarmMessage::Withdraw(swarm_id, index) => {
                 self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_withdrawal(peer, index));

@@ -1,5 +1,6 @@
 //! The protocol state of one file with one peer. [`super::peer_link`] has what all files share.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -7,7 +8,10 @@ use reelswarm_crypto::{DeviceId, PieceLayout};
 
 use super::message::{Interest, Update};
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
+use super::profile::{PathMeter, Profile};
 use super::window::Route;
+
+const PROBE_PIECE_COUNT: u32 = 3;
 
 /// An offer that the peer has not answered.
 pub struct SentOffer {
@@ -32,6 +36,12 @@ pub struct Peer {
     pub is_source: bool,
     /// Whether it is a neighbour that accepts only some stripes. It keeps its pieces for a short time.
     pub is_relay: bool,
+    /// `None` if its release sends none.
+    pub profile: Option<Profile>,
+    /// Whether it is a mesh neighbour in another zone.
+    pub is_in_other_zone: bool,
+    /// How its rate compares with that of this device.
+    pub rate_order: Ordering,
     pub pieces: PieceSet,
     pub last_message_time: Duration,
     /// The latest time at which either side had a use for the exchange.
@@ -54,10 +64,16 @@ pub struct Peer {
     pub next_offer_time: Duration,
     /// Whether its latest answers show that it does not get all pieces from the site that has them first.
     pub needs_relay: bool,
+    /// Whether it gets only the slots that faster peers leave.
+    pub is_deferred: bool,
 
     /// What this device last told it.
     pub sent_interest: Interest,
     pub sent_relay_cost: u32,
+    pub sent_profile: Option<Profile>,
+    /// How many more pieces may be claimed from it to measure the path.
+    pub probe_count: u32,
+    pub path: PathMeter,
     pub received_offers: VecDeque<Option<u32>>,
     pub claims: VecDeque<PieceInFlight>,
     /// Claims that timed out. Their pieces may be claimed from other peers, and with many this peer gets no new claim.
@@ -76,6 +92,9 @@ impl Peer {
             is_open: false,
             is_source: false,
             is_relay: false,
+            profile: None,
+            is_in_other_zone: false,
+            rate_order: Ordering::Equal,
             pieces: PieceSet::new(layout.piece_count()),
             last_message_time: now,
             last_needed_time: now,
@@ -90,8 +109,12 @@ impl Peer {
             next_offer_time: Duration::ZERO,
 
             needs_relay: false,
+            is_deferred: false,
             sent_interest: Interest::default(),
             sent_relay_cost: 0,
+            sent_profile: None,
+            probe_count: PROBE_PIECE_COUNT,
+            path: PathMeter::default(),
             received_offers: VecDeque::new(),
             claims: VecDeque::new(),
             late_claims: VecDeque::new(),
@@ -113,6 +136,19 @@ impl Peer {
         self.is_same_site && !self.is_source
     }
 
+    pub fn get_profile(&self) -> Profile {
+        self.profile.unwrap_or(Profile::UNKNOWN)
+    }
+
+    pub fn is_in_zone(&self) -> bool {
+        self.is_mesh() && !self.is_in_other_zone
+    }
+
+    /// The first few pieces of a neighbour in another zone may be of any stripe. They measure the path.
+    pub fn is_probed(&self) -> bool {
+        self.probe_count > 0
+    }
+
     /// `is_source` is the role of this device.
     pub fn get_route(&self, is_source: bool) -> Route {
         if self.is_mesh() && !is_source { Route::Mesh } else { Route::Import }
@@ -122,6 +158,7 @@ impl Peer {
     pub fn is_reliable_neighbour(&self, now: Duration) -> bool {
         self.is_mesh()
             && !self.is_relay
+            && self.rate_order.is_ge()
             && !self.interest.has_slow_uplink
             && self.late_claims.is_empty()
             && self.count_timely_slots(now) == self.count_upload_slots()

@@ -15,6 +15,10 @@ impl Stripes {
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self(u8::MAX);
 
+    pub fn from_fn(contains_stripe: impl Fn(usize) -> bool) -> Self {
+        Self((0..STRIPE_COUNT).rev().fold(0, |bits, stripe| bits << 1 | u8::from(contains_stripe(stripe))))
+    }
+
     pub fn contains_piece(self, index: u32) -> bool {
         self.0 >> (index as usize % STRIPE_COUNT) & 1 == 1
     }

@@ -12,6 +12,9 @@ use reelswarm_crypto::{DeviceId, FileId};
 use super::Context;
 use super::message::{Recruitment, SwarmMessage};
 use super::piece_set::STRIPE_COUNT;
+use super::profile::{Profile, ZoneId};
+use super::site_roles::SiteRoles;
+use crate::version::Appended;
 
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 pub const LEASE_DURATION: Duration = Duration::from_secs(5);
@@ -28,6 +31,8 @@ const RELAYS_PER_WEAK_FETCHER: f64 = 1.5;
 
 struct Relay {
     stripe: u8,
+    /// `None` until it has reported one.
+    zone: Option<ZoneId>,
     expiry_time: Duration,
 }
 
@@ -55,17 +60,32 @@ impl RelayRoster {
         self.relays.remove(&device);
     }
 
-    /// `fetchers` yields each fetcher, and whether its uplink is weak.
-    pub fn recruit_relays(&mut self, fetchers: impl Iterator<Item = (DeviceId, bool)>, context: &mut Context<'_>) {
+    pub fn iterate_zones(&self) -> impl Iterator<Item = (DeviceId, ZoneId)> {
+        self.relays.iter().filter_map(|(device, relay)| Some((*device, relay.zone?)))
+    }
+
+    /// Returns whether `device` is a relay.
+    pub fn move_relay(&mut self, device: DeviceId, zone: ZoneId, roles: &SiteRoles, context: &mut Context<'_>) -> bool {
+        let Some(relay) = self.relays.get_mut(&device) else { return false };
+        relay.zone = Some(zone);
+        self.send_recruitment(
+            device,
+            roles.sample_neighbours(device, Profile { zone, ..Profile::UNKNOWN }, MAX_INTRODUCTION_COUNT, context.rng),
+            context,
+        );
+        true
+    }
+
+    pub fn recruit_relays(&mut self, roles: &SiteRoles, context: &mut Context<'_>) {
         let now = context.now;
         if now < self.next_recruitment_time || now > self.request_expiry_time {
             return;
         }
         self.next_recruitment_time = now + RECRUITMENT_INTERVAL;
-        let fetchers = BTreeMap::from_iter(fetchers);
+        let fetchers = roles.members();
         self.relays.retain(|device, relay| now < relay.expiry_time && !fetchers.contains_key(device));
         self.retry_times.retain(|_, retry_time| now < *retry_time);
-        let weak_count = fetchers.values().filter(|is_weak| **is_weak).count();
+        let weak_count = fetchers.values().filter(|member| member.import_weight == 0).count();
         let target_count = STRIPE_COUNT
             + (RELAYS_PER_FETCHER * fetchers.len() as f64 + RELAYS_PER_WEAK_FETCHER * weak_count as f64) as usize;
         if fetchers.len() < MIN_FETCHER_COUNT || self.relays.len() >= target_count {
@@ -80,35 +100,40 @@ impl RelayRoster {
         for device in candidates.sample(context.rng, target_count - self.relays.len()) {
             let count_relays = |stripe: &u8| self.relays.values().filter(|relay| relay.stripe == *stripe).count();
             let stripe = (0..STRIPE_COUNT as u8).min_by_key(count_relays).expect("there are stripes");
-            self.relays.insert(device, Relay { stripe, expiry_time: now + ANSWER_TIMEOUT });
+            self.relays.insert(device, Relay { stripe, zone: None, expiry_time: now + ANSWER_TIMEOUT });
             self.retry_times.insert(device, now + RETRY_DELAY);
-            self.send_recruitment(device, stripe, fetchers.keys().copied(), MAX_INTRODUCTION_COUNT, context);
+            // In a site with several zones, the answer tells from which one the neighbours come.
+            let count = if roles.has_zones() { 0 } else { MAX_INTRODUCTION_COUNT };
+            self.send_recruitment(device, fetchers.keys().copied().sample(context.rng, count), context);
         }
     }
 
+    /// Returns whether `device` was recruited.
     pub fn renew_lease(
         &mut self,
         device: DeviceId,
         stripe: u8,
         neighbour_count: u8,
-        fetchers: impl Iterator<Item = DeviceId>,
+        reported_zone: Option<ZoneId>,
+        roles: &SiteRoles,
         context: &mut Context<'_>,
-    ) {
-        if self.relays.contains_key(&device) || self.retry_times.contains_key(&device) {
-            self.relays.insert(device, Relay { stripe, expiry_time: context.now + LEASE_DURATION });
-            self.send_recruitment(device, stripe, fetchers, neighbour_count.into(), context);
+    ) -> bool {
+        let is_recruited = self.relays.contains_key(&device) || self.retry_times.contains_key(&device);
+        if is_recruited {
+            let zone = self.relays.get(&device).and_then(|relay| relay.zone).or(reported_zone);
+            self.relays.insert(device, Relay { stripe, zone, expiry_time: context.now + LEASE_DURATION });
+            let profile = Profile { zone: zone.unwrap_or(ZoneId::REST), ..Profile::UNKNOWN };
+            let count = usize::from(neighbour_count).min(MAX_INTRODUCTION_COUNT);
+            self.send_recruitment(device, roles.sample_neighbours(device, profile, count, context.rng), context);
         }
+        is_recruited
     }
 
-    fn send_recruitment(
-        &self,
-        device: DeviceId,
-        stripe: u8,
-        fetchers: impl Iterator<Item = DeviceId>,
-        neighbour_count: usize,
-        context: &mut Context<'_>,
-    ) {
-        let neighbours = fetchers.sample(context.rng, neighbour_count.min(MAX_INTRODUCTION_COUNT));
-        context.send(device, SwarmMessage::Recruit(Recruitment { file_id: self.file_id, stripe, neighbours }));
+    /// Has no effect unless `device` is a relay.
+    pub fn send_recruitment(&self, device: DeviceId, neighbours: Vec<DeviceId>, context: &mut Context<'_>) {
+        if let Some(&Relay { stripe, zone, .. }) = self.relays.get(&device) {
+            let recruitment = Recruitment { file_id: self.file_id, stripe, neighbours, zone: Appended(zone) };
+            context.send(device, SwarmMessage::Recruit(recruitment));
+        }
     }
 }

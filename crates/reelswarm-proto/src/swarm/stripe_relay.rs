@@ -11,7 +11,9 @@ use reelswarm_crypto::DeviceId;
 use super::exchange::Exchange;
 use super::message::{Recruitment, SwarmMessage};
 use super::relay_roster::{LEASE_DURATION, MAX_INTRODUCTION_COUNT, RENEWAL_INTERVAL};
+use super::reporter::Reporter;
 use super::{Context, SwarmAction};
+use crate::version::Appended;
 
 /// The oldest piece is dropped beyond this. At 1 Gbit/s, a stripe fills it in 4 s.
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -24,13 +26,21 @@ pub struct StripeRelay {
     stripe: u8,
     lease_end_time: Duration,
     renewal_time: Duration,
+    reporter: Reporter,
     /// Oldest first.
     held_indexes: VecDeque<u32>,
 }
 
 impl StripeRelay {
     pub fn new(coordinator: DeviceId, stripe: u8, now: Duration) -> Self {
-        Self { coordinator, stripe, lease_end_time: now, renewal_time: now, held_indexes: VecDeque::new() }
+        Self {
+            coordinator,
+            stripe,
+            lease_end_time: now,
+            renewal_time: now,
+            reporter: Reporter::new(now),
+            held_indexes: VecDeque::new(),
+        }
     }
 
     pub fn coordinator(&self) -> DeviceId {
@@ -43,6 +53,7 @@ impl StripeRelay {
 
     pub fn handle_recruitment(&mut self, recruitment: Recruitment, exchange: &mut Exchange, context: &mut Context<'_>) {
         self.lease_end_time = context.now + LEASE_DURATION;
+        recruitment.zone.0.into_iter().for_each(|zone| exchange.set_zone(zone, context));
         for neighbour in recruitment.neighbours.into_iter().take(MAX_INTRODUCTION_COUNT) {
             if context.directory.is_same_site(neighbour) {
                 exchange.open_peer(neighbour, false, context);
@@ -50,16 +61,20 @@ impl StripeRelay {
         }
     }
 
-    pub fn renew_lease(&mut self, exchange: &Exchange, context: &mut Context<'_>) {
+    pub fn renew_lease(&mut self, exchange: &mut Exchange, context: &mut Context<'_>) {
         if context.now < self.renewal_time {
             return;
         }
         self.renewal_time = context.now + RENEWAL_INTERVAL;
-        let fetcher_count = exchange.peers.iter().filter(|peer| !peer.is_open || peer.is_fetching()).count();
+        let fetcher_count =
+            exchange.peers.iter().filter(|peer| !peer.is_open || (peer.is_fetching() && peer.is_in_zone())).count();
         let has_room = fetcher_count < MAX_NEIGHBOUR_COUNT
             && !context.uplink.is_saturated(exchange.layout.piece_bytes() as f64, context.now);
-        let neighbour_count = if has_room { NEIGHBOUR_STEP as u8 } else { 0 };
-        let message = SwarmMessage::Relaying { swarm_id: exchange.swarm_id, stripe: self.stripe, neighbour_count };
+        let step = NEIGHBOUR_STEP.max(MAX_INTRODUCTION_COUNT.saturating_sub(fetcher_count));
+        let neighbour_count = if has_room { step as u8 } else { 0 };
+        let report = Appended(Some(self.reporter.take_report(exchange, context.now)));
+        let message =
+            SwarmMessage::Relaying { swarm_id: exchange.swarm_id, stripe: self.stripe, neighbour_count, report };
         context.send(self.coordinator, message);
     }
 

@@ -24,13 +24,16 @@ const ROTATION_PROBABILITY: f64 = 0.1;
 const ROTATION_FACTOR: f64 = 5.0;
 /// Favours the peers that can pass a piece on.
 const SLOW_UPLINK_NEED: f64 = 0.5;
-/// A relay lacks an eighth of the pieces, and is the more useful the earlier it has them.
+/// A relay or the importer of another zone lacks an eighth of the pieces, and is the more useful the earlier it has them.
 const RELAY_NEED: f64 = 16.0;
 /// More uploads on a slow uplink would delay the claims that drive the download.
 const SLOW_WINDOW_PIECES: f64 = 2.0;
 const SLOW_WINDOW_SECONDS: f64 = 0.08;
 /// Slots of other sites take at most this part of the mesh window.
 const EXPORT_SHARE: f64 = 0.2;
+
+/// The free slots by route: for preferred peers, and then for deferred ones. Those get what the preferred ones leave.
+type FreeCounts = [[usize; 2]; 2];
 
 impl Exchange {
     pub fn recompute_useful_pieces(&mut self, peer_index: usize) {
@@ -109,10 +112,14 @@ impl Exchange {
 
     pub fn make_offers(&mut self, context: &mut Context<'_>) {
         let mut free_counts = self.count_free_slots(context);
-        while free_counts != [0; 2]
+        while free_counts[0] != [0; 2]
             && let Some((peer_index, suggested_index)) = self.select_receiver(free_counts, context)
         {
-            free_counts[self.peers[peer_index].get_route(self.is_source) as usize] -= 1;
+            let peer = &self.peers[peer_index];
+            let route_index = peer.get_route(self.is_source) as usize;
+            for counts in &mut free_counts[usize::from(peer.is_deferred)..] {
+                counts[route_index] = counts[route_index].saturating_sub(1);
+            }
             self.record_offer(peer_index, suggested_index, context);
             self.peers[peer_index].pending_update.offers.push(suggested_index);
         }
@@ -124,7 +131,7 @@ impl Exchange {
     }
 
     /// Returns the index of a peer, and the piece to suggest to it.
-    fn select_receiver(&mut self, free_counts: [usize; 2], context: &mut Context<'_>) -> Option<(usize, Option<u32>)> {
+    fn select_receiver(&mut self, free_counts: FreeCounts, context: &mut Context<'_>) -> Option<(usize, Option<u32>)> {
         let peer_indexes = Vec::from_iter((0..self.peers.len()).filter(|index| {
             let peer = &self.peers[*index];
             context.now >= peer.next_offer_time && self.can_take_offer(peer, free_counts, context)
@@ -134,8 +141,13 @@ impl Exchange {
         }
         // Every peer gets one slot before any gets two, those of this site first.
         // Positive numbers are ordered like their bits.
-        let rank_peer =
-            |peer: &Peer| ((peer.count_upload_slots() == 0).then_some(peer.is_same_site), compute_need(peer).to_bits());
+        let rank_peer = |peer: &Peer| {
+            (
+                !peer.is_deferred,
+                (peer.count_upload_slots() == 0).then_some(peer.is_same_site),
+                compute_need(peer).to_bits(),
+            )
+        };
         let peer_index = *peer_indexes.iter().max_by_key(|index| rank_peer(&self.peers[**index]))?;
         if !self.peers[peer_index].is_same_site
             && let Some((peer_index, index)) =
@@ -148,9 +160,9 @@ impl Exchange {
         Some((peer_indexes.max_by_key(|index| rank_peer(&self.peers[*index]))?, None))
     }
 
-    fn can_take_offer(&self, peer: &Peer, free_counts: [usize; 2], context: &mut Context<'_>) -> bool {
+    fn can_take_offer(&self, peer: &Peer, free_counts: FreeCounts, context: &mut Context<'_>) -> bool {
         let route = peer.get_route(self.is_source);
-        free_counts[route as usize] > 0
+        free_counts[usize::from(peer.is_deferred)][route as usize] > 0
             && peer.count_unoffered_pieces() > 0
             && peer.sent_offers.len() < MAX_OFFER_COUNT
             && peer.count_upload_slots()
@@ -173,19 +185,26 @@ impl Exchange {
         size.min(SLOW_WINDOW_PIECES.max(SLOW_WINDOW_SECONDS * pieces_per_second) as usize)
     }
 
-    /// Returns the free slots by route.
-    fn count_free_slots(&self, context: &Context<'_>) -> [usize; 2] {
+    fn count_free_slots(&self, context: &Context<'_>) -> FreeCounts {
         let now = context.now;
         if self.is_yielding || self.delta_mode.is_loading(now) || context.uplink.is_paused(self.swarm_id, now) {
-            return [0; 2];
+            return FreeCounts::default();
         }
-        let [export_count, mesh_count] = self.count_by_route(|peer| peer.count_timely_slots(now));
+        let mut slot_counts = [[0; 2]; 2];
+        for peer in &self.peers {
+            let (route_index, slot_count) = (peer.get_route(self.is_source) as usize, peer.count_timely_slots(now));
+            slot_counts[usize::from(peer.is_deferred)..]
+                .iter_mut()
+                .for_each(|counts| counts[route_index] += slot_count);
+        }
         let [export_size, mesh_size] =
             [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
-        [
-            export_size.saturating_sub(export_count),
-            mesh_size.saturating_sub(mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize)),
-        ]
+        slot_counts.map(|[export_count, mesh_count]| {
+            [
+                export_size.saturating_sub(export_count),
+                mesh_size.saturating_sub(mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize)),
+            ]
+        })
     }
 
     fn record_offer(&mut self, peer_index: usize, suggested_index: Option<u32>, context: &mut Context<'_>) {
@@ -205,7 +224,9 @@ impl Exchange {
     fn should_move_slot(&self, peer: &Peer, context: &mut Context<'_>) -> bool {
         let route = peer.get_route(self.is_source);
         let has_higher_need = |other: &Peer| {
-            other.get_route(self.is_source) == route && compute_need(other) > ROTATION_FACTOR * compute_need(peer)
+            other.get_route(self.is_source) == route
+                && other.is_deferred <= peer.is_deferred
+                && compute_need(other) > ROTATION_FACTOR * compute_need(peer)
         };
         // The offer in a piece's header cannot suggest a piece.
         (route == Route::Import && self.router.is_suggesting(context.now))
@@ -219,6 +240,7 @@ impl Exchange {
             self.recompute_useful_pieces(peer_index);
         }
         let peer = &mut self.peers[peer_index];
+        self.capacity.record_upload();
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.router.is_first_copy(index);
         self.router.record_peer_piece(index, peer.is_same_site);
@@ -243,7 +265,7 @@ impl Exchange {
 
 /// A peer that falls behind gets more slots, so a shortage is spread over the site.
 fn compute_need(peer: &Peer) -> f64 {
-    let factor = if peer.is_relay {
+    let factor = if peer.is_relay || peer.is_in_other_zone {
         RELAY_NEED
     } else if peer.interest.has_slow_uplink {
         SLOW_UPLINK_NEED

@@ -95,7 +95,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         let can_relay = self.can_relay(now);
         match &mut self.volunteer.state {
             VolunteerState::Relaying(_, relay) if can_relay && !relay.has_expired(now) => {
-                relay.renew_lease(&self.files[&file_id.into()].exchange, &mut self.environment.create_context(now));
+                let file = self.files.get_mut(&file_id.into()).expect("`remove_file` ends the relay");
+                relay.renew_lease(&mut file.exchange, &mut self.environment.create_context(now));
             }
             _ => self.remove_file(file_id, now),
         }

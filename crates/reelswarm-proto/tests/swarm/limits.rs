@@ -17,7 +17,8 @@ fn one_peer_cannot_take_every_coordinator_slot() {
         for counter in 0..announce_count {
             let share_number = ShareNumber { device: DeviceId::from_bytes([0; 32]), run_id: 0, counter };
             let swarm_id = FileKey::generate(&mut rng).compute_file_id(share_number).into();
-            let message = SwarmMessage::Announce { swarm_id, import_weight: 100, neighbour_count: 0 };
+            let message =
+                SwarmMessage::Announce { swarm_id, import_weight: 100, neighbour_count: 0, report: Default::default() };
             network.deliver_packet(sender, 0, Packet::Message(message));
         }
         network.sent_packets.len()

@@ -1,0 +1,41 @@
+//! Crowds in which the roles have to follow the network: behind switches, and at mixed rates.
+
+use reelswarm_crowd_sim::plan::{LinkRates, Plan, Share, Site, Switch};
+use reelswarm_crowd_sim::report::ShareReport;
+use reelswarm_crowd_sim::simulate_plan;
+
+fn create_link(mbit_s: f64) -> LinkRates {
+    LinkRates { up_mbit_s: mbit_s, down_mbit_s: mbit_s }
+}
+
+/// Node 0 shares a file of 2,000 pieces, and all others fetch it.
+fn simulate_site(site: Site, timeout_s: f64) -> ShareReport {
+    let arrivals_s = (1..site.node_links.len()).map(|node| (node, 0.0)).collect();
+    let shares = vec![Share { size_bytes: 32_000_000, arrivals_s, ..Share::default() }];
+    simulate_plan(&Plan { seed: 1, timeout_s, sites: vec![site], shares, ..Plan::default() }).unwrap().shares.remove(0)
+}
+
+#[test]
+fn each_piece_enters_each_switch_about_once() {
+    let create_switch =
+        |first| Switch { uplink: create_link(9.0), nodes: (first..first + 8).collect(), ..Switch::default() };
+    let switches = [0, 8, 16].map(create_switch).into();
+    let report = simulate_site(Site { node_links: vec![create_link(6.0); 24], switches, ..Site::default() }, 400.0);
+    assert!(report.fetches.values().all(|fetch| fetch.completion_s.is_some()));
+    for switch in 0..3 {
+        let imports = report.piece_counts.iter().filter(|(from, to, _)| from / 8 != switch && to / 8 == switch);
+        let import_count: u32 = imports.map(|(_, _, count)| count).sum();
+        assert!(2 * import_count < 3 * report.piece_count, "switch={switch} import_count={import_count}");
+    }
+}
+
+#[test]
+fn fast_fetchers_finish_early_and_the_slow_ones_keep_their_rate() {
+    let is_fast = |node: usize| node.is_multiple_of(10);
+    let node_links = (0..31).map(|node| create_link(if is_fast(node) { 10.0 } else { 1.0 })).collect();
+    // The bounds are 27 and 270 s.
+    let report = simulate_site(Site { node_links, ..Site::default() }, 40.0);
+    for (node, fetch) in report.fetches {
+        assert!(if is_fast(node) { fetch.completion_s.is_some() } else { fetch.progress_s.len() >= 2 }, "node={node}");
+    }
+}

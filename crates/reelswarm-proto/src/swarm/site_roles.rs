@@ -1,0 +1,341 @@
+//! A coordinator's choice of importers and neighbours among the fetchers of its site. It sends no message.
+//!
+//! The site is a group that imports each stripe once, and so is each zone in it. One rule fills both roles: the stripes
+//! are spread over the group's fastest members, by their `import_weight`.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use reelswarm_crypto::DeviceId;
+
+use super::import_fitness::MIN_IMPORT_WEIGHT;
+use super::message::MAX_IMPORT_WEIGHT;
+use super::piece_set::{STRIPE_COUNT, Stripes};
+use super::profile::{Profile, RateLevel, ZoneId};
+
+/// A stripe moves only if that divides its importer's stripes per weight by more than this.
+const MIN_REASSIGNMENT_GAIN: f64 = 1.2;
+
+/// A zone with under this part of the members of the largest is likely to have a narrow uplink, such as a desk switch.
+/// It gets few stripes of the site, and passes pieces on to other zones only if the large ones cannot feed them all.
+const SMALL_ZONE_DIVISOR: usize = 2;
+const SMALL_ZONE_WEIGHT: u8 = 20;
+/// An importer feeds this many small zones, which takes half of its uplink.
+const MAX_CHILD_COUNT: usize = 4;
+
+/// A stripe is judged this long after its importer has changed or was penalized, so that the reports are about the present one.
+const TRIAL_DURATION: Duration = Duration::from_secs(5);
+const JUDGEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// Each penalty divides a member's weight by this for the rest of the fetch.
+const PENALTY_DIVISOR: u8 = 3;
+
+type Importers = [Option<DeviceId>; STRIPE_COUNT];
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Member {
+    pub import_weight: u8,
+    pub profile: Profile,
+    pub lagging_stripes: Stripes,
+}
+
+/// The stripes that a fetcher imports for its site, and for its zone.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Duties {
+    pub zone: ZoneId,
+    pub site_stripes: Stripes,
+    pub zone_stripes: Stripes,
+}
+
+impl Duties {
+    pub fn is_importer(self) -> bool {
+        self.site_stripes != Stripes::NONE || self.zone_stripes != Stripes::NONE
+    }
+}
+
+#[derive(Default)]
+pub struct SiteRoles {
+    members: BTreeMap<DeviceId, Member>,
+    /// The highest weight of each member whose stripes have lagged. It outlasts a `Leave`, which anyone can send.
+    weight_limits: BTreeMap<DeviceId, u8>,
+    /// By importer, when its stripes are judged next.
+    judgement_times: BTreeMap<DeviceId, Duration>,
+    site_importers: Importers,
+    /// Empty while all members are in one zone.
+    zone_importers: BTreeMap<ZoneId, Importers>,
+    /// The importers of each stripe in all zones, in the order in which a piece should reach them.
+    stripe_orders: [Vec<DeviceId>; STRIPE_COUNT],
+    /// How many at the start of each order exchange pieces among each other. The others hang below them in a tree.
+    backbone_lens: [usize; STRIPE_COUNT],
+    has_changed: bool,
+}
+
+impl SiteRoles {
+    pub fn members(&self) -> &BTreeMap<DeviceId, Member> {
+        &self.members
+    }
+
+    pub fn site_importers(&self) -> &Importers {
+        &self.site_importers
+    }
+
+    pub fn iterate_importers(&self) -> impl Iterator<Item = DeviceId> {
+        self.zone_importers.values().chain([&self.site_importers]).flatten().flatten().copied()
+    }
+
+    pub fn has_zones(&self) -> bool {
+        !self.zone_importers.is_empty()
+    }
+
+    pub fn insert_member(&mut self, device: DeviceId, mut member: Member) {
+        member.import_weight = member.import_weight.min(self.weight_limits.get(&device).copied().unwrap_or(u8::MAX));
+        self.has_changed |= self.members.insert(device, member) != Some(member);
+    }
+
+    pub fn remove_member(&mut self, device: DeviceId) {
+        self.has_changed |= self.members.remove(&device).is_some();
+    }
+
+    pub fn set_zone(&mut self, device: DeviceId, zone: ZoneId) {
+        self.members.entry(device).and_modify(|member| member.profile.zone = zone);
+        self.has_changed = true;
+    }
+
+    pub fn get_duties(&self, device: DeviceId) -> Duties {
+        let zone = self.members.get(&device).map_or(ZoneId::REST, |member| member.profile.zone);
+        let zone_stripes = self.zone_importers.get(&zone).map(|importers| get_stripes(importers, device));
+        Duties {
+            zone,
+            site_stripes: get_stripes(&self.site_importers, device),
+            zone_stripes: zone_stripes.unwrap_or_default(),
+        }
+    }
+
+    /// Returns the members that a device with `profile` should exchange all pieces with: those of its zone that can keep
+    /// up with it.
+    pub fn iterate_equals(&self, profile: Profile) -> impl Iterator<Item = DeviceId> {
+        let is_equal = move |other: Profile| other.zone == profile.zone && !other.is_slower_than(profile.proven_rate);
+        self.members.iter().filter(move |(_, member)| is_equal(member.profile)).map(|(device, _)| *device)
+    }
+
+    pub fn sample_neighbours(
+        &self,
+        device: DeviceId,
+        profile: Profile,
+        count: usize,
+        rng: &mut StdRng,
+    ) -> Vec<DeviceId> {
+        self.iterate_equals(profile).filter(|other| *other != device).sample(rng, count)
+    }
+
+    /// Returns the importers of other zones that `device` opens: for each of its stripes, three that precede it. So the
+    /// fast importers are connected without the slow ones, and a piece reaches `n` zones in about `log2(n)` steps.
+    pub fn list_zone_partners(&self, device: DeviceId, stripes: Stripes) -> BTreeSet<DeviceId> {
+        let mut partners = BTreeSet::new();
+        for stripe in stripes.iterate_indexes() {
+            let (order, backbone_len) = (&self.stripe_orders[stripe], self.backbone_lens[stripe]);
+            let indexes = match order.iter().position(|importer| *importer == device) {
+                None | Some(0) => continue,
+                Some(index) if index < backbone_len => [index - 1, index.saturating_sub(2), (index - 1) / 2],
+                Some(index) if index - backbone_len < MAX_CHILD_COUNT * backbone_len => {
+                    [index, index + 1, index].map(|index| index % backbone_len)
+                }
+                Some(index) => [(index - backbone_len) / MAX_CHILD_COUNT; 3],
+            };
+            partners.extend(indexes.map(|index| order[index]));
+        }
+        partners
+    }
+
+    /// Lowers the weight of each importer whose stripes all lag at most of its equals.
+    pub fn judge_importers(&mut self, now: Duration) {
+        let importers = BTreeSet::from_iter(self.iterate_importers());
+        self.judgement_times.retain(|device, _| importers.contains(device));
+        for device in importers {
+            let (duties, time) =
+                (self.get_duties(device), *self.judgement_times.entry(device).or_insert(now + TRIAL_DURATION));
+            let Some(&member) = self.members.get(&device).filter(|_| now >= time) else { continue };
+            let stripes = duties.site_stripes.0 | duties.zone_stripes.0;
+            let (witness_count, complaint_count) =
+                self.iterate_equals(member.profile).fold((0, 0), |counts, witness| {
+                    (
+                        counts.0 + 1,
+                        counts.1 + usize::from(self.members[&witness].lagging_stripes.0 & stripes == stripes),
+                    )
+                });
+            let has_failed = 2 * complaint_count > witness_count;
+            self.judgement_times.insert(device, now + if has_failed { TRIAL_DURATION } else { JUDGEMENT_INTERVAL });
+            if has_failed {
+                let limit = self.weight_limits.entry(device).or_insert(MAX_IMPORT_WEIGHT);
+                *limit = (*limit / PENALTY_DIVISOR).max(1);
+                self.insert_member(device, member);
+            }
+        }
+    }
+
+    /// Returns whether an importer of the site has changed.
+    pub fn assign_importers(&mut self) -> bool {
+        if !std::mem::take(&mut self.has_changed) {
+            return false;
+        }
+        let previous_importers = self.site_importers;
+        let mut zones = BTreeMap::<ZoneId, BTreeMap<DeviceId, Member>>::new();
+        for (device, member) in &self.members {
+            zones.entry(member.profile.zone).or_default().insert(*device, *member);
+        }
+        let max_size = zones.values().map(BTreeMap::len).max().unwrap_or(0);
+        let mut candidates = self.members.clone();
+        for Member { import_weight, profile, .. } in candidates.values_mut() {
+            if is_small_zone(zones[&profile.zone].len(), max_size) {
+                *import_weight = (*import_weight).min(SMALL_ZONE_WEIGHT);
+            }
+        }
+        spread_stripes(&mut self.site_importers, &candidates, Stripes::ALL);
+        if zones.len() == 1 {
+            zones.clear();
+        }
+        self.zone_importers.retain(|zone, _| zones.contains_key(zone));
+        for (zone, members) in &zones {
+            let (importers, mut free_stripes) = (self.zone_importers.entry(*zone).or_default(), Stripes::NONE);
+            for (stripe, site_importer) in self.site_importers.into_iter().enumerate() {
+                match site_importer.filter(|device| members.contains_key(device)) {
+                    Some(device) => importers[stripe] = Some(device),
+                    None => free_stripes.0 |= 1 << stripe,
+                }
+            }
+            spread_stripes(importers, members, free_stripes);
+        }
+        let top_rate = find_top_rate(&self.members);
+        for (stripe, order) in self.stripe_orders.iter_mut().enumerate() {
+            *order = self.zone_importers.values().filter_map(|importers| importers[stripe]).collect();
+            order.sort_by_cached_key(|device| {
+                let Member { import_weight, profile, .. } = self.members[device];
+                Reverse((
+                    self.site_importers[stripe] == Some(*device),
+                    import_weight > MIN_IMPORT_WEIGHT,
+                    !profile.is_slower_than(top_rate),
+                    zones[&profile.zone].len().ilog2(),
+                    // Each stripe has another order, so every zone exports about one copy.
+                    profile.zone.0.wrapping_mul(2 * stripe as u32 + 1).rotate_right(4 * stripe as u32),
+                ))
+            });
+            let is_in_backbone = |device: &DeviceId| {
+                let Member { import_weight, profile, .. } = self.members[device];
+                import_weight > MIN_IMPORT_WEIGHT && !is_small_zone(zones[&profile.zone].len(), max_size)
+            };
+            self.backbone_lens[stripe] = order.iter().rposition(is_in_backbone).map_or(order.len(), |index| index + 1);
+        }
+        self.site_importers != previous_importers
+    }
+}
+
+fn is_small_zone(size: usize, max_size: usize) -> bool {
+    size * SMALL_ZONE_DIVISOR < max_size
+}
+
+fn get_stripes(importers: &Importers, device: DeviceId) -> Stripes {
+    Stripes::from_fn(|stripe| importers[stripe] == Some(device))
+}
+
+/// Returns the highest proven rate of the members that are fit to import.
+fn find_top_rate(members: &BTreeMap<DeviceId, Member>) -> RateLevel {
+    let fit_members = members.values().filter(|member| member.import_weight > MIN_IMPORT_WEIGHT);
+    fit_members.map(|member| member.profile.proven_rate).max().unwrap_or_default()
+}
+
+/// Spreads `stripes` over the fastest of `members` in proportion to their weights, moving as few as possible. A member
+/// loses its stripes once it is known to be slower, and takes those of another once it has proven that it is not.
+fn spread_stripes(importers: &mut Importers, members: &BTreeMap<DeviceId, Member>, stripes: Stripes) {
+    let top_rate = find_top_rate(members);
+    for stripe in stripes.iterate_indexes() {
+        let compute_load = |device: DeviceId, member: &Member, added_count: u32| {
+            let stripe_count = get_stripes(importers, device).0.count_ones() + added_count;
+            let weight = f64::from(member.import_weight.clamp(1, MAX_IMPORT_WEIGHT)) / f64::from(MAX_IMPORT_WEIGHT);
+            f64::from(stripe_count) / weight
+        };
+        let current = importers[stripe].and_then(|device| {
+            let member = members.get(&device).filter(|member| !member.profile.is_slower_than(top_rate))?;
+            Some((compute_load(device, member, 0), device))
+        });
+        if current.is_some_and(|(load, _)| load <= MIN_REASSIGNMENT_GAIN) {
+            continue;
+        }
+        let able_members = members.iter().filter(|(_, member)| !member.profile.proven_rate.is_far_below(top_rate));
+        let others =
+            able_members.map(|(device, member)| (compute_load(*device, member, 1) * MIN_REASSIGNMENT_GAIN, *device));
+        let importer = current.into_iter().chain(others).min_by(|first, second| first.0.total_cmp(&second.0));
+        importers[stripe] = importer.map(|(_, device)| device);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn to_device(index: usize) -> DeviceId {
+        DeviceId::from_bytes([index as u8; 32])
+    }
+
+    fn create_member(zone: u32, rate_level: u8) -> Member {
+        let (zone, rate) = (ZoneId(zone), RateLevel(rate_level));
+        let profile = Profile { zone, proven_rate: rate, possible_rate: rate, ..Profile::UNKNOWN };
+        Member { import_weight: MAX_IMPORT_WEIGHT, profile, lagging_stripes: Stripes::NONE }
+    }
+
+    /// The members arrive one after another.
+    fn create_roles(members: impl IntoIterator<Item = Member>) -> SiteRoles {
+        let mut roles = SiteRoles::default();
+        for (index, member) in members.into_iter().enumerate() {
+            roles.insert_member(to_device(index), member);
+            roles.assign_importers();
+        }
+        roles
+    }
+
+    #[test]
+    fn fast_member_takes_every_stripe_and_keeps_them_from_one_that_has_proven_nothing() {
+        let newcomer = Member { profile: Profile::UNKNOWN, ..create_member(0, 0) };
+        let roles = create_roles([create_member(0, 100); 10].into_iter().chain([create_member(0, 110), newcomer]));
+        assert_eq!(roles.get_duties(to_device(10)).site_stripes, Stripes::ALL);
+    }
+
+    #[test]
+    fn each_zone_imports_each_stripe_once_over_a_path_from_the_importer_of_the_site() {
+        let zone_sizes = [20, 14, 12, 12].into_iter().chain([3; 20]).chain([1]);
+        let members = zone_sizes.zip(0..).flat_map(|(size, zone)| vec![create_member(zone, 100); size]);
+        let roles = create_roles(Vec::from_iter(members).into_iter().rev());
+        for stripe in 0..STRIPE_COUNT {
+            let is_importer = |device: &DeviceId| roles.get_duties(*device).zone_stripes.contains_piece(stripe as u32);
+            let importers = Vec::from_iter(roles.members().keys().copied().filter(is_importer));
+            let mut reached = BTreeSet::from([roles.site_importers()[stripe].unwrap()]);
+            for device in importers.iter().cycle().take(importers.len().pow(2)) {
+                if !roles.list_zone_partners(*device, Stripes(1 << stripe)).is_disjoint(&reached) {
+                    reached.insert(*device);
+                }
+            }
+            let zones = BTreeSet::from_iter(reached.iter().map(|device| roles.get_duties(*device).zone));
+            assert_eq!((importers.len(), zones.len()), (25, 25), "stripe={stripe}");
+        }
+    }
+
+    #[test]
+    fn importer_loses_its_stripe_only_when_most_members_report_it() {
+        for (witness_count, expected) in [(1, true), (7, false)] {
+            let mut roles = create_roles([create_member(0, 100); 12]);
+            let importer = roles.site_importers()[3].unwrap();
+            let witnesses = (0..12).map(to_device).filter(|device| *device != importer).take(witness_count);
+            for device in witnesses {
+                roles.insert_member(device, Member { lagging_stripes: Stripes(1 << 3), ..create_member(0, 100) });
+            }
+            for now in [Duration::ZERO, TRIAL_DURATION] {
+                roles.judge_importers(now);
+                // The importer keeps announcing the full weight.
+                roles.insert_member(importer, create_member(0, 100));
+                roles.assign_importers();
+            }
+            assert_eq!(roles.site_importers()[3] == Some(importer), expected, "witness_count={witness_count}");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! An exchange's standing among its peers: its zone, its rate, and what follows from them for each peer.
+
+use std::time::Duration;
+
+use super::Context;
+use super::exchange::Exchange;
+use super::piece_set::{STRIPE_COUNT, Stripes};
+use super::profile::ZoneId;
+
+/// The importers of a zone together have this many mesh windows of claims across its link. More only lose packets there.
+const ZONE_WINDOW_COUNT: usize = 2;
+/// One very late piece must not disable the timeout, so a sample is at most this many times the mean.
+const MAX_LATENCY_GROWTH: f64 = 3.0;
+
+impl Exchange {
+    pub fn set_zone(&mut self, zone: ZoneId, context: &mut Context<'_>) {
+        if std::mem::replace(&mut self.profile.zone, zone) != zone {
+            context.learned_link.zone = zone;
+            // What was measured behind a congested switch says nothing about this device's uplink or its new paths.
+            (self.has_slow_uplink, self.slow_fraction) = Default::default();
+            for peer in &mut self.peers {
+                peer.path.clear_samples();
+                peer.probe_count = 0;
+            }
+        }
+    }
+
+    /// Call it at each tick.
+    pub fn update_standing(&mut self, context: &mut Context<'_>) {
+        let (now, piece_bytes) = (context.now, context.downlink.get_payload_bytes(self.swarm_id));
+        let download_rate = context.downlink.get_file_rate(self.swarm_id, now);
+        self.capacity.update_profile(&mut self.profile, piece_bytes, download_rate, now);
+        if self.capacity.is_settled() && !self.is_relay() {
+            context.learned_link.rate = self.profile.proven_rate;
+        }
+        let receivers = self.peers.iter().filter(|peer| peer.is_fetching());
+        let top_rate = receivers.map(|peer| peer.get_profile().proven_rate).max().unwrap_or_default();
+        for peer in &mut self.peers {
+            let profile = peer.get_profile();
+            let is_slower = profile.is_slower_than(self.profile.proven_rate);
+            peer.rate_order = self.profile.is_slower_than(profile.proven_rate).cmp(&is_slower);
+            // The slower peers have to be able to supply each other, which those with a slow uplink cannot.
+            let is_supplied = !profile.is_starved && !peer.interest.has_slow_uplink;
+            peer.is_deferred = is_slower && profile.is_slower_than(top_rate) && is_supplied;
+        }
+        // A relay is only as fast as it is fed, so its rate counts only where fetchers are slower too.
+        if !self.peers.iter().any(|peer| peer.is_deferred && !peer.is_relay) {
+            self.peers.iter_mut().for_each(|peer| peer.is_deferred = false);
+        }
+        self.are_zone_stripes_behind = self.zone_stripes != Stripes::NONE
+            && self.stored_pieces.count_pieces(self.zone_stripes) * (STRIPE_COUNT as u32)
+                < self.stored_pieces.len() * self.zone_stripes.0.count_ones();
+    }
+
+    pub fn record_zone_latency(&mut self, latency: Duration) {
+        self.zone_latency.add_sample(latency.as_secs_f64().min(MAX_LATENCY_GROWTH * self.zone_latency.value()));
+    }
+
+    /// Returns whether no further piece is claimed from another zone. A whole zone waits for these pieces, so the claims
+    /// inside it do not count.
+    pub fn is_zone_window_full(&self, mesh_size: usize) -> bool {
+        let stripe_count = self.zone_stripes.0.count_ones().max(1) as usize;
+        let share = (mesh_size * ZONE_WINDOW_COUNT * stripe_count).div_ceil(STRIPE_COUNT);
+        let claim_count: usize =
+            self.peers.iter().filter(|peer| peer.is_in_other_zone).map(|peer| peer.claims.len()).sum();
+        claim_count >= if self.are_zone_stripes_behind { mesh_size } else { share.min(mesh_size) }
+    }
+}

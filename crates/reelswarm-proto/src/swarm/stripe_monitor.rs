@@ -1,0 +1,50 @@
+//! Finds the stripes that reach a fetcher more slowly than the others. Its coordinator holds their importers to account.
+
+use std::time::Duration;
+
+use super::exchange::Exchange;
+use super::piece_set::{STRIPE_COUNT, Stripes};
+
+/// A sample ends after this time, once the reference stripe has gained `MIN_SAMPLE_PIECES`.
+const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+const MIN_SAMPLE_PIECES: u32 = 8;
+/// The reference is the third best stripe, so up to five can lag at once.
+const REFERENCE_RANK: usize = STRIPE_COUNT - 3;
+/// A stripe lags if it is behind the reference, and gains less than this fraction of it in several consecutive samples.
+/// The lag alone would not do, since a new importer inherits that of the previous one.
+const MIN_RELATIVE_GAIN: f64 = 0.6;
+const MIN_SLOW_SAMPLE_COUNT: u32 = 2;
+
+#[derive(Default)]
+pub struct StripeMonitor {
+    /// The start of the current sample.
+    sample_time: Duration,
+    stored_counts: [u32; STRIPE_COUNT],
+    slow_sample_counts: [u32; STRIPE_COUNT],
+}
+
+impl StripeMonitor {
+    pub fn get_lagging_stripes(&self) -> Stripes {
+        Stripes::from_fn(|stripe| self.slow_sample_counts[stripe] >= MIN_SLOW_SAMPLE_COUNT)
+    }
+
+    pub fn update_sample(&mut self, exchange: &Exchange, now: Duration) {
+        if now < self.sample_time + MIN_SAMPLE_DURATION || exchange.is_selective() {
+            return;
+        }
+        let stored_counts = std::array::from_fn(|stripe| exchange.stored_pieces.count_pieces(Stripes(1 << stripe)));
+        let gains =
+            std::array::from_fn(|stripe| u32::saturating_sub(stored_counts[stripe], self.stored_counts[stripe]));
+        let [reference_count, reference_gain] =
+            [stored_counts, gains].map(|mut counts: [u32; STRIPE_COUNT]| *counts.select_nth_unstable(REFERENCE_RANK).1);
+        if reference_gain < MIN_SAMPLE_PIECES {
+            return;
+        }
+        (self.sample_time, self.stored_counts) = (now, stored_counts);
+        for (stripe, slow_sample_count) in self.slow_sample_counts.iter_mut().enumerate() {
+            let is_slow = stored_counts[stripe] + reference_gain / 2 < reference_count
+                && f64::from(gains[stripe]) < MIN_RELATIVE_GAIN * f64::from(reference_gain);
+            *slow_sample_count = if is_slow { *slow_sample_count + 1 } else { 0 };
+        }
+    }
+}
