@@ -11,7 +11,7 @@ pub mod automation;
 mod blocking;
 pub mod catalog;
 pub mod config;
-pub mod control;
+
 pub mod copies;
 mod daemon;
 mod data_directory;
@@ -28,6 +28,9 @@ pub mod retention;
 mod rpc;
 pub mod setup;
 pub mod sharing;
+mod tasks;
+#[cfg(test)]
+mod test_node;
 pub mod text;
 pub mod transfer;
 pub mod transport;

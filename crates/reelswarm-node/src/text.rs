@@ -61,3 +61,13 @@ pub fn is_unsafe_character(character: char) -> bool {
 pub fn abbreviate_id(id: impl Display) -> String {
     id.to_string().chars().take(ABBREVIATED_ID_LENGTH).collect()
 }
+
+/// Joins the first few of `names`, of which there are `name_count`, and counts the others.
+pub(crate) fn join_names(names: impl IntoIterator<Item = String>, name_count: usize) -> String {
+    const MAX_NAMED_COUNT: usize = 10;
+    let text = Vec::from_iter(names.into_iter().take(MAX_NAMED_COUNT)).join(", ");
+    match name_count.saturating_sub(MAX_NAMED_COUNT) {
+        0 => text,
+        omitted_count => format!("{text} and {omitted_count} more"),
+    }
+}

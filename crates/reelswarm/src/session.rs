@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use reelswarm_node::NodeError;
 use reelswarm_node::api::messages::{Change, GetProgress};
 use reelswarm_node::api::{ApiRequest, Client};
-use reelswarm_node::fleet::name_devices;
+use reelswarm_node::catalog::name_devices;
 use reelswarm_node::transfer::{Phase, TransferProgress};
 use serde::Serialize;
 

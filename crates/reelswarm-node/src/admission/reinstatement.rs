@@ -13,35 +13,24 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::guests::accept_reinstatement;
-use crate::control::Control;
 use crate::error::NodeError;
-use crate::rpc::GuestMessage;
+use crate::replica::ReplicaHandle;
+use crate::rpc::{QueryReinstatement, RpcClient};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
-impl Control {
-    /// Waits until this device is removed, then runs `task` until it is current again.
-    pub(crate) async fn run_while_removed(&self, task: impl Future<Output = ()>) {
-        self.wait_until(|| self.is_removed().then_some(())).await;
-        tokio::select! {
-            () = task => {}
-            () = self.wait_until(|| (!self.is_removed()).then_some(())) => {}
-        }
-    }
-}
-
-pub(crate) async fn run_reinstatement_polls(control: Control) {
+pub(crate) async fn run_reinstatement_polls(rpc: RpcClient) {
     loop {
-        control.run_while_removed(poll_devices(&control)).await;
+        rpc.replica().run_while_removed(poll_devices(&rpc)).await;
     }
 }
 
-async fn poll_devices(control: &Control) {
+async fn poll_devices(rpc: &RpcClient) {
     // The timeouts of the transport bound the number of requests.
     let mut requests = JoinSet::new();
     loop {
-        for peer in select_devices(control) {
-            requests.spawn(request_reinstatement(control.clone(), peer));
+        for peer in select_devices(rpc.replica()) {
+            requests.spawn(request_reinstatement(rpc.clone(), peer));
         }
         sleep(POLL_INTERVAL).await;
         while requests.try_join_next().is_some() {}
@@ -50,11 +39,11 @@ async fn poll_devices(control: &Control) {
 
 /// Draws an admin's device, a storage device and two of any kind. The first two kinds are few and every suspended device
 /// asks them, so the news takes a few rounds in a group of any size.
-fn select_devices(control: &Control) -> BTreeSet<DeviceId> {
+fn select_devices(replica: &ReplicaHandle) -> BTreeSet<DeviceId> {
     let rng = &mut rand::rng();
-    control.read_log(|log| {
+    replica.read_log(|log| {
         let device_ids =
-            log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| *id != control.device_id());
+            log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| *id != replica.device_id());
         let devices: Vec<_> = device_ids.filter_map(|id| Some((id, log.get_last_device_info(id)?))).collect();
         let is_admin = |id| log.get_device(id).is_some_and(|device| device.is_current && device.role == Role::Admin);
         let mut selection = devices.iter().sample(rng, 2);
@@ -64,7 +53,7 @@ fn select_devices(control: &Control) -> BTreeSet<DeviceId> {
     })
 }
 
-async fn request_reinstatement(control: Control, peer: DeviceId) -> Result<(), NodeError> {
-    let proof = control.send_guest_message(peer, GuestMessage::QueryReinstatement).await?;
-    accept_reinstatement(&control, control.device_id(), proof).await
+async fn request_reinstatement(rpc: RpcClient, peer: DeviceId) -> Result<(), NodeError> {
+    let proof = rpc.send_request(peer, QueryReinstatement).await.map_err(NodeError::other)?;
+    accept_reinstatement(rpc.replica(), rpc.replica().device_id(), proof).await
 }

@@ -7,22 +7,33 @@ use reelswarm_crypto::{DeviceId, SigningKey};
 use reelswarm_log::{Invitation, Log, Payload, Role};
 
 use crate::blocking::run_blocking;
-use crate::control::Control;
-use crate::data_directory::{read_group_root_key, read_root_key};
+use crate::data_directory::{DataDirectory, read_group_root_key, read_root_key};
 use crate::error::NodeError;
+use crate::replica::ReplicaHandle;
 use crate::text::abbreviate_id;
 
-impl Control {
+/// Reads the root key for the commands that need it.
+#[derive(Clone)]
+pub struct RootKeySource {
+    replica: ReplicaHandle,
+    directory: DataDirectory,
+}
+
+impl RootKeySource {
+    pub(crate) fn new(replica: ReplicaHandle, directory: DataDirectory) -> Self {
+        Self { replica, directory }
+    }
+
     /// Reads the root key at `path`. Without one, returns the key in the data directory unless this device is removed.
     pub(crate) async fn load_root_key(&self, path: Option<&Path>) -> Result<Option<Arc<SigningKey>>, NodeError> {
         if let Some(path) = path.map(Path::to_owned) {
-            let root_id = self.read_log(|log| log.root_id());
+            let root_id = self.replica.read_log(|log| log.root_id());
             return Ok(Some(Arc::new(run_blocking(move || read_group_root_key(&path, root_id)).await?)));
         }
-        if self.is_removed() {
+        if self.replica.is_removed() {
             return Ok(None);
         }
-        let path = self.0.directory.root_key_path();
+        let path = self.directory.root_key_path();
         let result = run_blocking(move || read_root_key(&path)).await;
         // An unreadable root key must not block the commands that do not need it.
         Ok(result.inspect_err(|error| tracing::warn!(%error, "ignoring the root key")).ok().flatten().map(Arc::new))

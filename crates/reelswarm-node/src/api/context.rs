@@ -11,6 +11,7 @@ use super::messages::Seconds;
 use crate::catalog::{FileLookup, FileVersions};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::Freshness;
+use crate::retention::identify_pins;
 
 /// The time limit of one request, across all of its steps.
 #[derive(Clone, Copy)]
@@ -44,24 +45,27 @@ impl RequestContext {
         timeout: Option<Seconds>,
     ) -> Result<Self, NodeError> {
         let deadline = Deadline::new(timeout);
-        services.control.require_freshness(freshness, deadline.0).await?;
+        services.replica.require_freshness(freshness, deadline.0).await?;
         Ok(Self { services, freshness, deadline })
     }
 
     /// A [`Freshness::BestEffort`] request acts on a file that an old index has, but reports none as unknown from it.
     pub(super) async fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
-        self.resolve_with(|| self.control.resolve_file(selector)).await
+        self.resolve_with(|| self.catalog.resolve_file(selector)).await
     }
 
     /// As [`FileVersions::resolve_fetched`], within the deadline.
     pub(super) async fn resolve_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
-        let versions = FileVersions(&self.control);
-        self.deadline.run_future(versions.resolve_fetched(selector, is_latest)).await.unwrap_or_else(|| {
-            let message = format!(
-                "timed out: the entries that decide which file {selector:?} means have not reached this device"
-            );
-            Err(NodeError::new(ErrorKind::Timeout, message))
-        })
+        let versions = FileVersions(&self.catalog);
+        let identify_pins = |pins| async move { identify_pins(&self.witnesses, &pins).await };
+        self.deadline.run_future(versions.resolve_fetched(selector, is_latest, identify_pins)).await.unwrap_or_else(
+            || {
+                let message = format!(
+                    "timed out: the entries that decide which file {selector:?} means have not reached this device"
+                );
+                Err(NodeError::new(ErrorKind::Timeout, message))
+            },
+        )
     }
 
     /// As [`Self::resolve_file`], with another rule for selecting the file.
@@ -71,11 +75,11 @@ impl RequestContext {
     ) -> Result<FileId, NodeError> {
         let result = select_file();
         let is_known =
-            result.as_ref().is_ok_and(|&file_id| !matches!(self.control.get_file(file_id), FileLookup::Unknown));
+            result.as_ref().is_ok_and(|&file_id| !matches!(self.catalog.get_file(file_id), FileLookup::Unknown));
         if is_known || self.freshness != Freshness::BestEffort {
             return result;
         }
-        self.control.require_freshness(Freshness::Reconciled, self.deadline.0).await?;
+        self.replica.require_freshness(Freshness::Reconciled, self.deadline.0).await?;
         select_file()
     }
 }

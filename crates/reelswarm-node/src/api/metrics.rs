@@ -49,12 +49,12 @@ pub(super) async fn serve_metrics(address: Option<SocketAddr>, services: Arc<Ser
 }
 
 pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeError> {
-    let free_bytes = services.control.inspect_store(PieceStore::get_free_bytes).await;
+    let free_bytes = services.copies.inspect_store(PieceStore::get_free_bytes).await;
     let jobs = services.jobs.list_jobs().await?;
     let (status, transfers) = (get_status(services, GetStatus {}).await?, services.transfers.list_progress());
     let traffic = services.transport.get_statistics();
     let (entry_count, pending_count) =
-        services.control.read_replica(|replica| (replica.log().entry_count(), replica.list_pending_shares().len()));
+        services.replica.read_replica(|replica| (replica.log().entry_count(), replica.list_pending_shares().len()));
     let mut text = String::new();
 
     let counts = [

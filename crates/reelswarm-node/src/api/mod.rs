@@ -21,6 +21,7 @@ mod ticket;
 mod version;
 mod web;
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -30,23 +31,43 @@ pub use self::client::Client;
 pub use self::routes::ApiRequest;
 pub use self::status::NodeStatus;
 pub use self::ticket::PublicationTicket;
-use crate::automation::Automation;
+use crate::admission::Admission;
+use crate::audit::AuditLog;
+use crate::automation::{Automation, Environment};
+use crate::catalog::Catalog;
 use crate::config::Config;
-use crate::control::Control;
+use crate::copies::{Copies, Outputs};
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
+use crate::file_events::EventLog;
 use crate::fleet::Fleet;
 use crate::jobs::{JobQueue, SwarmFetcher};
-use crate::removal::EffectReview;
+use crate::removal::{CacheReview, EffectReview, Removals};
+use crate::replica::ReplicaHandle;
+use crate::retention::Witnesses;
+use crate::rpc::RpcClient;
+use crate::sharing::Shares;
 use crate::transfer::Transfers;
 use crate::transport::Transport;
 
 /// The parts of the daemon that the API exposes.
-pub struct ApiContext {
+pub(crate) struct ApiContext {
     pub data_directory: DataDirectory,
-    pub control: Control,
-    pub transfers: Transfers,
+    pub replica: ReplicaHandle,
     pub transport: Transport,
+    pub rpc: RpcClient,
+    pub catalog: Catalog,
+    pub file_events: Arc<EventLog>,
+    pub audit_log: Arc<AuditLog>,
+    pub outputs: Outputs,
+    pub copies: Copies,
+    pub shares: Shares,
+    pub transfers: Transfers,
+    pub admission: Admission,
+    pub witnesses: Witnesses,
+    pub removals: Removals,
+    pub cache_review: CacheReview,
+    pub fleet: Fleet,
     /// As it was at the start of the daemon.
     pub config: Config,
     pub reloaded_config: watch::Receiver<Config>,
@@ -54,14 +75,9 @@ pub struct ApiContext {
 
 /// The argument of every handler.
 pub(crate) struct Services {
-    data_directory: DataDirectory,
-    config: Config,
-    reloaded_config: watch::Receiver<Config>,
-    transport: Transport,
+    context: ApiContext,
     automation: Automation,
-    control: Control,
-    transfers: Transfers,
-    fleet: Fleet,
+    fetcher: SwarmFetcher,
     jobs: JobQueue,
     /// Why `metrics_listen` is not served.
     metrics_error: Mutex<Option<String>>,
@@ -70,33 +86,49 @@ pub(crate) struct Services {
     effect_review: EffectReview,
 }
 
+impl Deref for Services {
+    type Target = ApiContext;
+
+    fn deref(&self) -> &ApiContext {
+        &self.context
+    }
+}
+
 /// Serves the API and runs the job queue until the future is dropped. The caller holds the data directory's lock.
-pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
-    let ApiContext { data_directory, control, transfers, transport, config, reloaded_config } = context;
-    let fetcher = SwarmFetcher { control: control.clone(), transfers: transfers.clone() };
-    let (jobs, scheduler) = JobQueue::open(&data_directory, fetcher)?;
+pub(crate) async fn serve(context: ApiContext) -> Result<(), NodeError> {
+    let ApiContext { replica, catalog, outputs, transfers, config, .. } = &context;
+    let data_directory = context.data_directory.clone();
+    let fetcher = SwarmFetcher {
+        replica: replica.clone(),
+        catalog: catalog.clone(),
+        outputs: outputs.clone(),
+        audit_log: context.audit_log.clone(),
+        file_events: context.file_events.clone(),
+        transfers: transfers.clone(),
+    };
+    let (jobs, scheduler) = JobQueue::open(&data_directory, fetcher.clone())?;
     transfers.stagings().finish_loading_jobs();
-    let automation = Automation::start(
-        &data_directory,
-        &config.subscriptions,
-        &config.watches,
-        control.clone(),
-        transfers.clone(),
-        jobs.clone(),
-    )?;
+    let environment = Environment {
+        data_directory: data_directory.clone(),
+        replica: replica.clone(),
+        catalog: catalog.clone(),
+        copies: context.copies.clone(),
+        outputs: outputs.clone(),
+        shares: context.shares.clone(),
+        transfers: transfers.clone(),
+        jobs: jobs.clone(),
+        directory_locks: Arc::default(),
+        subscriptions: None,
+    };
+    let automation = Automation::start(&config.subscriptions, &config.watches, environment)?;
     ticket::remove_stale_tickets(&data_directory);
     let listener = socket::bind_socket(&data_directory)?;
     let (web_page, web_server) = web::WebPage::new(data_directory.clone());
     let services = Arc::new(Services {
-        data_directory: data_directory.clone(),
-        fleet: Fleet::new(control.clone(), transport.clone()),
-        playback: playback::PlaybackServer::new(control.clone(), transfers.clone()),
-        config,
-        reloaded_config,
-        transport,
+        playback: playback::PlaybackServer::new(catalog.clone(), transfers.clone()),
+        context,
         automation,
-        control,
-        transfers,
+        fetcher,
         jobs,
         metrics_error: Mutex::default(),
         web_page,

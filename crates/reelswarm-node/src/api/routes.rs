@@ -184,10 +184,10 @@ async fn parse_request<R: ApiRequest>(request: Request) -> Result<R, NodeError> 
 fn build_response<T>(services: &Services, result: Result<impl EncodeReply<T>, NodeError>) -> Response {
     let mut response = match result {
         Ok(reply) => reply.encode_reply(),
-        Err(error) => (get_status_code(&error), Json(ErrorReply { error: explain_error(&services.control, error) }))
+        Err(error) => (get_status_code(&error), Json(ErrorReply { error: explain_error(&services.catalog, error) }))
             .into_response(),
     };
-    if services.control.may_be_stale() {
+    if services.replica.may_be_stale() {
         response.headers_mut().insert(ISOLATED_HEADER, HeaderValue::from_static("true"));
     }
     response

@@ -1,9 +1,12 @@
-//! Results of queries about the daemon. Their serialized field names are part of the local API.
+//! The status of the daemon. Its serialized field names are part of the local API.
 
 use reelswarm_crypto::DeviceId;
+use reelswarm_log::Role;
+use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 
-use crate::replica::NodeState;
+use super::Services;
+use crate::replica::{NodeState, get_node_state};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -34,4 +37,68 @@ pub struct NodeStatus {
     pub quota_bytes: Option<u64>,
     /// Conditions that need an operator, one sentence each.
     pub warnings: Vec<String>,
+}
+
+pub(super) fn build_status(services: &Services) -> NodeStatus {
+    let (site, store_error) =
+        (services.replica.get_group_view().own_site().to_owned(), services.copies.get_store_error());
+    services.replica.read_replica(|replica| {
+        let (log, storage) = (replica.log(), replica.get_storage_status());
+        let device = log.get_device(replica.device_id()).expect("the log contains the admission chain of the identity");
+        NodeStatus {
+            state: get_node_state(replica),
+            has_reconciled: replica.synchronizer().has_reached_group(),
+            group_id: log.group_id().to_string(),
+            group_name: log.group_name().unwrap_or_default().to_owned(),
+            member: device.member_name.to_owned(),
+            member_id: device.member_id.to_string(),
+            device_id: device.device_id,
+            site,
+            is_admin: device.is_current && device.role == Role::Admin,
+            is_removed: replica.is_removed(),
+            is_draining: storage.is_draining,
+            is_clone_detected: replica.is_clone_detected(),
+            member_count: log.count_members(),
+            device_count: log.current_device_count(),
+            file_count: log.count_files(),
+            unconfirmed_file_count: log.iter_unconfirmed_files().count(),
+            index_digest: log.compute_index_digest().to_string(),
+            stored_bytes: storage.used_bytes,
+            pinned_bytes: storage.pinned_bytes,
+            quota_bytes: storage.quota_bytes,
+            warnings: list_warnings(replica, store_error),
+        }
+    })
+}
+
+fn list_warnings(replica: &Replica, store_error: Option<String>) -> Vec<String> {
+    let conditions = [
+        (replica.is_removed(), "this device was removed from the group; ask an admin for a new invitation"),
+        (
+            replica.log().is_restricted(replica.device_id()),
+            "a removed admin has removed this device, so it gets no keys of new files until an admin decides; \
+                 ask an admin to run `reelswarm unconfirmed`",
+        ),
+        (
+            replica.is_clone_detected(),
+            "another daemon runs a clone of this data directory, so this device confirms no copies; \
+                 stop one of them",
+        ),
+        (
+            replica.is_restored_alone(),
+            "this data directory was restored or copied, and knows no other device. If any joined after the backup, \
+                 its index is stale: run it at its earlier address, where they dial it, or join the group as a new device",
+        ),
+        (replica.log().needs_upgrade(), "the group has entries of a newer format; upgrade reelswarm"),
+    ];
+    let warnings = conditions.into_iter().filter_map(|(is_met, warning)| is_met.then_some(warning));
+    let warnings = warnings.chain(replica.get_write_error()).map(str::to_owned);
+    let quota_warnings = replica.log().list_members_at_quota().into_iter().map(|member_id| {
+        let name = replica.log().get_member_name(member_id).unwrap_or_default();
+        format!(
+            "member {name:?} has filled its quota of the index and cannot share; it has to retract files, or an \
+                 admin has to remove the device that filled it"
+        )
+    });
+    warnings.chain(store_error).chain(quota_warnings).collect()
 }

@@ -7,6 +7,8 @@ mod repeats;
 mod segments;
 mod writer;
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::LogChange;
@@ -20,6 +22,8 @@ use self::segments::Segments;
 pub(crate) use self::writer::run_audit_writer;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
+use crate::file_events::EventLog;
+use crate::replica::ReplicaHandle;
 use crate::wall_clock::get_unix_seconds;
 
 /// Events that wait for the disk: several times a first synchronization. The excess is reported as a gap.
@@ -69,6 +73,9 @@ struct PendingEvents {
 }
 
 pub(crate) struct AuditLog {
+    replica: ReplicaHandle,
+    /// Receives the retractions, whose names only the audit record has.
+    file_events: Arc<EventLog>,
     pending: Mutex<PendingEvents>,
     has_events: Notify,
     /// Locked on blocking threads only.
@@ -80,9 +87,16 @@ pub(crate) struct AuditLog {
 }
 
 impl AuditLog {
-    pub fn new(directory: &DataDirectory, is_rebuilding: bool) -> Self {
+    pub fn new(
+        replica: ReplicaHandle,
+        file_events: Arc<EventLog>,
+        directory: &DataDirectory,
+        is_rebuilding: bool,
+    ) -> Self {
         let segments = Mutex::new(Segments::new(directory.path().join("audit")));
         Self {
+            replica,
+            file_events,
             pending: Mutex::default(),
             has_events: Notify::new(),
             segments,
@@ -108,18 +122,14 @@ impl AuditLog {
         self.has_events.notify_one();
     }
 
-    pub async fn wait_for_events(&self) {
+    async fn wait_for_events(&self) {
         self.has_events.notified().await;
     }
 
-    /// Blocks on the disk. Locks `replica` once for each event, to look up its names.
-    pub fn write_pending_events(
-        &self,
-        replica: &Mutex<Replica>,
-        on_record: impl FnMut(&AuditRecord),
-    ) -> Result<(), NodeError> {
+    /// Blocks on the disk. Reads the replica once for each event, to look up its names.
+    fn write_pending_events(&self, on_record: impl FnMut(&AuditRecord)) -> Result<(), NodeError> {
         let mut segments = self.segments.lock();
-        let (mut repeats, has_reconciled) = (self.repeats.lock(), replica.lock().has_reconciled());
+        let (mut repeats, has_reconciled) = (self.repeats.lock(), self.replica.read_replica(Replica::has_reconciled));
         let mut filter = self.is_rebuilding.then(|| {
             let (filter, had_reconciled) = repeats.get_or_insert_with(|| (RepeatFilter::load(&segments), false));
             (filter, std::mem::replace(had_reconciled, has_reconciled))
@@ -131,14 +141,13 @@ impl AuditLog {
             events.push((get_unix_seconds(), Event::Local { action: AuditAction::Gap, file_id: None, detail }));
         }
         let records = events.into_iter().flat_map(|(recorded_at, event)| {
-            let replica = replica.lock();
-            match event {
+            self.replica.read_replica(|replica| match event {
                 Event::LogChange(change) => describe_change(replica.log(), &change, recorded_at),
                 Event::Local { action, file_id, detail } => {
                     let record = build_record(replica.log(), recorded_at, action, replica.device_id(), file_id);
                     vec![AuditRecord { detail, ..record }]
                 }
-            }
+            })
         });
         let mut records = records
             .filter(|record| {
@@ -149,11 +158,5 @@ impl AuditLog {
         // `on_record` also gets the records that a failure has left unwritten.
         records.for_each(drop);
         result.inspect_err(|_| self.pending.lock().lost_count += unwritten_count)
-    }
-
-    /// Returns the records of the first segment whose number is at least `cursor`, and the cursor of the next segment.
-    /// Blocks on the disk.
-    pub fn read_page(&self, cursor: u64) -> Result<(Vec<AuditRecord>, Option<u64>), NodeError> {
-        self.segments.lock().read_page(cursor)
     }
 }

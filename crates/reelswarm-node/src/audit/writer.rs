@@ -1,34 +1,34 @@
 //! Writes and reads the audit record off the event loop.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::audit::{AuditAction, AuditRecord};
+use super::{AuditAction, AuditLog, AuditRecord};
 use crate::blocking::run_blocking;
-use crate::control::Control;
 use crate::error::NodeError;
 use crate::file_events::EventKind;
 
 /// Events share one sync per this interval. A crash loses those that are still waiting.
 const WRITE_DELAY: Duration = Duration::from_millis(250);
 
-pub(crate) async fn run_audit_writer(control: Control) {
+pub(crate) async fn run_audit_writer(audit_log: Arc<AuditLog>) {
     loop {
-        control.audit_log().wait_for_events().await;
+        audit_log.wait_for_events().await;
         tokio::time::sleep(WRITE_DELAY).await;
-        control.flush_audit_log().await;
+        audit_log.flush_records().await;
     }
 }
 
-impl Control {
-    pub(crate) async fn flush_audit_log(&self) {
-        let shared = self.0.clone();
+impl AuditLog {
+    pub(crate) async fn flush_records(self: &Arc<Self>) {
+        let audit_log = self.clone();
         let write_records = move || {
-            shared.audit_log.write_pending_events(&shared.replica, |record| {
+            audit_log.write_pending_events(|record| {
                 // A file without a name was never listed on this device.
                 if let (AuditAction::Retract, Some(file_id), Some(name)) =
                     (record.action, record.file_id, &record.file_name)
                 {
-                    shared.file_events.append_event(EventKind::Retracted, file_id, Some(name.clone()), None, None);
+                    audit_log.file_events.append_event(EventKind::Retracted, file_id, Some(name.clone()), None, None);
                 }
             })
         };
@@ -37,10 +37,22 @@ impl Control {
         }
     }
 
-    /// Writes the pending events, then calls [`AuditLog::read_page`](crate::audit::AuditLog::read_page).
-    pub(crate) async fn read_audit_page(&self, cursor: u64) -> Result<(Vec<AuditRecord>, Option<u64>), NodeError> {
-        self.flush_audit_log().await;
-        let shared = self.0.clone();
-        run_blocking(move || shared.audit_log.read_page(cursor)).await
+    /// Writes the pending events. Then returns the records of the first segment whose number is at least `cursor`, and the
+    /// cursor of the next segment.
+    pub(crate) async fn read_page(self: &Arc<Self>, cursor: u64) -> Result<(Vec<AuditRecord>, Option<u64>), NodeError> {
+        self.flush_records().await;
+        let audit_log = self.clone();
+        run_blocking(move || audit_log.segments.lock().read_page(cursor)).await
+    }
+
+    /// Calls `visit` for every record, oldest first.
+    pub(crate) async fn visit_records(self: &Arc<Self>, mut visit: impl FnMut(AuditRecord)) -> Result<(), NodeError> {
+        let mut next_cursor = Some(0);
+        while let Some(cursor) = next_cursor {
+            let records;
+            (records, next_cursor) = self.read_page(cursor).await?;
+            records.into_iter().for_each(&mut visit);
+        }
+        Ok(())
     }
 }

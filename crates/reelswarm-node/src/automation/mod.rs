@@ -21,12 +21,15 @@ use tokio::sync::OwnedMutexGuard;
 
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::blocking::run_blocking;
+use crate::catalog::Catalog;
 use crate::config::{Subscription, Watch};
-use crate::control::Control;
+use crate::copies::{Copies, Outputs};
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::JobQueue;
 use crate::local_path::LocalPath;
+use crate::replica::ReplicaHandle;
+use crate::sharing::Shares;
 use crate::transfer::Transfers;
 
 /// A rule on a volume that does not respond delays the start of another rule by at most this.
@@ -69,13 +72,17 @@ pub struct MissingKeys {
 /// The parts of the daemon that rules use.
 #[derive(Clone)]
 pub(crate) struct Environment {
-    data_directory: DataDirectory,
-    control: Control,
-    transfers: Transfers,
-    jobs: JobQueue,
-    directory_locks: Arc<Mutex<BTreeMap<PathBuf, Arc<tokio::sync::Mutex<()>>>>>,
+    pub data_directory: DataDirectory,
+    pub replica: ReplicaHandle,
+    pub catalog: Catalog,
+    pub copies: Copies,
+    pub outputs: Outputs,
+    pub shares: Shares,
+    pub transfers: Transfers,
+    pub jobs: JobQueue,
+    pub directory_locks: Arc<Mutex<BTreeMap<PathBuf, Arc<tokio::sync::Mutex<()>>>>>,
     /// Set for watches, which must not share the outputs of these.
-    subscriptions: Option<RuleTable<Subscription>>,
+    pub subscriptions: Option<RuleTable<Subscription>>,
 }
 
 impl Environment {
@@ -95,16 +102,10 @@ pub(crate) struct Automation {
 impl Automation {
     /// Starts the configured and the stored rules. They stop when the result is dropped.
     pub fn start(
-        directory: &DataDirectory,
         subscriptions: &[Subscription],
         watches: &[Watch],
-        control: Control,
-        transfers: Transfers,
-        jobs: JobQueue,
+        environment: Environment,
     ) -> Result<Self, NodeError> {
-        let (data_directory, directory_locks) = (directory.clone(), Arc::default());
-        let environment =
-            Environment { data_directory, control, transfers, jobs, directory_locks, subscriptions: None };
         let subscriptions = RuleTable::start(subscriptions, Arc::new(environment.clone()))?;
         let environment = Environment { subscriptions: Some(subscriptions.clone()), ..environment };
         let watches = RuleTable::start(watches, Arc::new(environment))?;

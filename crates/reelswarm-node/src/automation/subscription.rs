@@ -15,17 +15,16 @@ use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
 use super::table::{Rule, RuleContext};
-use super::{MissingKeys, RuleDetails};
+use super::{Environment, MissingKeys, RuleDetails};
 use crate::blocking::run_blocking;
 use crate::config::Subscription;
-use crate::control::Control;
 use crate::data_directory::{describe_io_error, encode_json_record};
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::{
     Job, JobAction, JobId, JobQueue, JobRequest, JobState, NameAllocator, decode_output_time, has_output_time,
 };
 use crate::local_path::LocalPath;
-use crate::replica::{Freshness, IndexEvent};
+use crate::replica::{Freshness, IndexEvent, ReplicaHandle};
 use crate::text::TagFilter;
 
 /// `waiting_reason` names at most this many sharers. `missing_keys` has all of them.
@@ -84,29 +83,30 @@ impl Rule for Subscription {
     }
 
     async fn build_initial_state(&self, context: &RuleContext) -> Result<Self::State, NodeError> {
-        let (control, mut state) = (&context.environment.control, SubscriptionState::default());
+        let (catalog, mut state) = (&context.environment.catalog, SubscriptionState::default());
         if !self.include_existing {
             // Against the empty index of a new device, the whole library would count as new.
-            control.wait_until_ready().await;
+            catalog.replica().wait_until_ready().await;
         } else if self.sharer.is_some() {
-            control.wait_until_synced().await;
+            catalog.replica().wait_until_synced().await;
         }
         // A configured rule may name a member who joins later. `load_state` reports that, and binds the rule then.
-        state.sharer_id = self.sharer.as_ref().and_then(|sharer| control.resolve_member(sharer.as_str()).ok());
+        state.sharer_id = self.sharer.as_ref().and_then(|sharer| catalog.resolve_member(sharer.as_str()).ok());
         if self.include_existing {
             state.last_earlier_job_id = context.environment.jobs.list_jobs().await?.iter().map(|job| job.job_id).max();
         } else {
             let filter = self.build_filter(state.sharer_id);
-            state.handled_ids = scan_index(control, move |file| file.state.is_listed() && filter(file)).await?;
+            state.handled_ids =
+                scan_index(catalog.replica(), move |file| file.state.is_listed() && filter(file)).await?;
         }
         Ok(state)
     }
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
-        let control = &context.environment.control;
-        control.wait_until_fresh(Freshness::Reconciled).await;
+        let replica = &context.environment.replica;
+        replica.wait_until_fresh(Freshness::Reconciled).await;
         // Subscribing before the scan leaves no gap between the two.
-        let mut events = control.subscribe_index_events();
+        let mut events = replica.subscribe_index_events();
         let state = self.load_state(context).await?;
         let mut subscriber =
             Subscriber { rule: self, context, state, keyless_files: BTreeMap::new(), unconfirmed_ids: BTreeSet::new() };
@@ -114,7 +114,7 @@ impl Rule for Subscription {
         let mut next_event = Some(IndexEvent::Unspecified);
         loop {
             // A catch-up delivers shares in any order. As one batch, they get their names in the order of sharing.
-            control.wait_until_synced().await;
+            replica.wait_until_synced().await;
             let (mut file_ids, mut needs_scan, mut should_check_keyless) = (BTreeSet::new(), false, false);
             let mut has_retraction = false;
             while let Some(event) = next_event {
@@ -134,7 +134,7 @@ impl Rule for Subscription {
             }
             if needs_scan {
                 let filter = self.build_filter(subscriber.state.sharer_id);
-                file_ids = scan_index(control, move |file| is_fetchable(file.state) && filter(file)).await?;
+                file_ids = scan_index(replica, move |file| is_fetchable(file.state) && filter(file)).await?;
             }
             if needs_scan || should_check_keyless {
                 file_ids.extend(subscriber.iter_waiting_files());
@@ -153,12 +153,12 @@ async fn forget_undelivered_files(
     context: &RuleContext,
     state: &mut SubscriptionState,
 ) -> Result<(), NodeError> {
-    let (control, handled_count) = (&context.environment.control, state.handled_ids.len());
+    let (replica, handled_count) = (&context.environment.replica, state.handled_ids.len());
     for job in rule.list_jobs(&context.environment.jobs).await? {
         if job.should_retry
             && job.digest.is_none()
             && job.state != JobState::Cancelled
-            && !is_fetchable(control.read_log(|log| log.get_file_state(job.file_id)))
+            && !is_fetchable(replica.read_log(|log| log.get_file_state(job.file_id)))
         {
             state.handled_ids.remove(&job.file_id);
         }
@@ -189,7 +189,7 @@ impl Subscription {
     /// Binds the sharer, migrates a state of release 0.1.0, and compacts permanently retracted files. Rewrites the state
     /// file after the first two, or once those files are the majority of it.
     async fn load_state(&self, context: &RuleContext) -> Result<SubscriptionState, NodeError> {
-        let control = context.environment.control.clone();
+        let catalog = context.environment.catalog.clone();
         let (mut state, mut needs_migration) = (SubscriptionState::default(), true);
         for record in context.read_state::<StateRecord>().await? {
             match record {
@@ -200,7 +200,7 @@ impl Subscription {
         let needs_binding = self.sharer.is_some() && state.sharer_id.is_none();
         if let Some(name) = self.sharer.as_ref().filter(|_| needs_binding).map(|sharer| sharer.as_str()) {
             // Release 0.1.0 stored only the name, which may have belonged to a member who has been removed since.
-            let result = if needs_migration { control.resolve_any_member(name) } else { control.resolve_member(name) };
+            let result = if needs_migration { catalog.resolve_any_member(name) } else { catalog.resolve_member(name) };
             state.sharer_id = Some(result?);
         }
         if needs_migration
@@ -212,12 +212,12 @@ impl Subscription {
             let is_added_match = move |file: &File| {
                 file.state.is_listed() && filter(file) && !file.description.tags.iter().any(|tag| list.is_match(tag))
             };
-            state.handled_ids.extend(scan_index(&control, is_added_match).await?);
+            state.handled_ids.extend(scan_index(catalog.replica(), is_added_match).await?);
         }
         forget_undelivered_files(self, context, &mut state).await?;
         let stored_count = state.handled_ids.len();
         let state = run_blocking(move || {
-            state.compact_ids(|file_id| control.read_log(|log| log.is_permanently_retracted(*file_id)));
+            state.compact_ids(|file_id| catalog.replica().read_log(|log| log.is_permanently_retracted(*file_id)));
             Ok::<_, NodeError>(state)
         })
         .await?;
@@ -229,16 +229,16 @@ impl Subscription {
 }
 
 pub(super) async fn scan_index(
-    control: &Control,
+    replica: &ReplicaHandle,
     filter: impl Fn(&File) -> bool + Send + 'static,
 ) -> Result<BTreeSet<FileId>, NodeError> {
-    let control = control.clone();
+    let replica = replica.clone();
     run_blocking(move || {
-        let device_ids: Vec<_> = control.read_log(|log| log.iter_member_names().map(|(id, _)| id).collect());
+        let device_ids: Vec<_> = replica.read_log(|log| log.iter_member_names().map(|(id, _)| id).collect());
         let mut matching_ids = BTreeSet::new();
         for device_id in device_ids {
-            let file_ids = control.read_log(|log| log.list_device_files(device_id));
-            control.read_in_batches(&file_ids, |replica, batch| {
+            let file_ids = replica.read_log(|log| log.list_device_files(device_id));
+            replica.read_in_batches(&file_ids, |replica, batch| {
                 let files = batch.iter().filter_map(|file_id| replica.log().get_file(*file_id));
                 matching_ids.extend(files.filter(&filter).map(|file| file.file_id));
             });
@@ -272,7 +272,7 @@ impl Subscriber<'_> {
         let mut file_counts = BTreeMap::<MemberId, usize>::new();
         self.keyless_files.values().for_each(|member_id| *file_counts.entry(*member_id).or_default() += 1);
         let sharer_id = self.state.sharer_id;
-        let (error, missing_keys) = self.context.environment.control.read_log(|log| {
+        let (error, missing_keys) = self.context.environment.replica.read_log(|log| {
             let get_name = |member_id| log.get_member_name(member_id).unwrap_or_default().to_owned();
             let is_current =
                 |member_id| log.iter_current_device_ids().any(|id| log.get_member_id(id) == Some(member_id));
@@ -299,7 +299,7 @@ impl Subscriber<'_> {
     }
 
     fn is_file_fetchable(&self, file_id: FileId) -> bool {
-        is_fetchable(self.context.environment.control.read_log(|log| log.get_file_state(file_id)))
+        is_fetchable(self.context.environment.replica.read_log(|log| log.get_file_state(file_id)))
     }
 
     async fn forget_retracted_files(&mut self) {
@@ -314,7 +314,7 @@ impl Subscriber<'_> {
     /// An admin can undo the withdrawal of a file and the removal of this device, either of which fails a job. A job
     /// whose share became unconfirmed stays queued, and this ends the delay of its retry.
     async fn resume_restored_jobs(&self, file_ids: &BTreeSet<FileId>) -> Result<(), NodeError> {
-        if self.state.handled_ids.is_disjoint(file_ids) || self.context.environment.control.is_removed() {
+        if self.state.handled_ids.is_disjoint(file_ids) || self.context.environment.replica.is_removed() {
             return Ok(());
         }
         let queue = &self.context.environment.jobs;
@@ -324,7 +324,7 @@ impl Subscriber<'_> {
                 && matches!(job.error_kind, Some(ErrorKind::UnknownFile | ErrorKind::NotPermitted))
                 && file_ids.contains(&job.file_id)
                 && self.is_file_fetchable(job.file_id)
-                && self.context.environment.control.require_confirmation(job.file_id).is_ok()
+                && self.context.environment.catalog.require_confirmation(job.file_id).is_ok()
                 && let Err(error) = queue.update_job(job.job_id, JobAction::Resume).await
             {
                 tracing::warn!(job_id = %job.job_id, %error, "cannot resume the job of a restored file");
@@ -361,7 +361,7 @@ impl Subscriber<'_> {
             let mut delivery = deliveries.get(&file.file_id);
             // That job can be one of a removed rule, and the user has asked for the file again.
             if let Some(job) = delivery.filter(|job| self.rule.include_existing && job.state == JobState::Completed)
-                && !is_output_present(&self.context.environment.control, job, file.description.kind).await
+                && !is_output_present(&self.context.environment, job, file.description.kind).await
             {
                 delivery = None;
             }
@@ -386,11 +386,11 @@ impl Subscriber<'_> {
 
     fn select_file(&mut self, file_id: FileId, filter: &impl Fn(&File) -> bool) -> Option<File> {
         self.forget_waiting_file(file_id);
-        let control = &self.context.environment.control;
-        if self.state.is_handled(file_id) || file_id.device() == control.device_id() {
+        let replica = &self.context.environment.replica;
+        if self.state.is_handled(file_id) || file_id.device() == replica.device_id() {
             return None;
         }
-        control.read_replica(|replica| {
+        replica.read_replica(|replica| {
             let file = replica.log().get_file(file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
             if replica.is_delivery_unconfirmed(file_id) {
                 self.unconfirmed_ids.insert(file_id);
@@ -445,7 +445,7 @@ fn is_delivery(job: &Job) -> bool {
 
 /// Whether the path of the completed `job` still has its output, a share of that `kind`. Reads a file only if it has the
 /// size of the output and another mtime.
-async fn is_output_present(control: &Control, job: &Job, kind: ShareKind) -> bool {
+async fn is_output_present(environment: &Environment, job: &Job, kind: ShareKind) -> bool {
     let metadata = match tokio::fs::metadata(&*job.path).await {
         Ok(metadata) => metadata,
         Err(error) => return error.kind() != io::ErrorKind::NotFound,
@@ -453,11 +453,13 @@ async fn is_output_present(control: &Control, job: &Job, kind: ShareKind) -> boo
     let expected_time = job.modified_at_milliseconds;
     if kind == ShareKind::Directory {
         // A `.DS_Store` changes the mtime of the root, but not the files that the record of the output lists.
-        let (control, file_id, path) = (control.clone(), job.file_id, job.path.clone());
+        let (environment, file_id, path) = (environment.clone(), job.file_id, job.path.clone());
         let check_record = move || {
-            let file_key = control.unwrap_file_key(file_id)?;
+            let file_key = environment.catalog.unwrap_file_key(file_id)?;
             Ok::<_, NodeError>(
-                file_key.and_then(|key| control.outputs().open_recorded_stream(file_id, &key, &path)).is_some(),
+                file_key
+                    .and_then(|key| environment.outputs.store().open_recorded_stream(file_id, &key, &path))
+                    .is_some(),
             )
         };
         return metadata.is_dir()
@@ -518,13 +520,13 @@ async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::control::tests::Admin;
+    use crate::test_node::Admin;
 
     #[tokio::test]
     async fn compacted_ids_stay_handled() {
         let mut admin = Admin::new();
-        let (_root, control) = admin.admit_member();
-        let file_ids = admin.deliver_offers(&control, 3);
+        let node = admin.admit_member().await;
+        let file_ids = admin.deliver_offers(&node, 3);
         let mut state = SubscriptionState { handled_ids: [file_ids[0], file_ids[2]].into(), ..Default::default() };
         state.compact_ids(|_| true);
         let record = serde_json::from_slice(&serde_json::to_vec(&state).unwrap()).unwrap();
@@ -536,14 +538,14 @@ mod tests {
     #[tokio::test]
     async fn scan_covers_every_batch_and_applies_the_filters() {
         let mut admin = Admin::new();
-        let (_root, control) = admin.admit_member();
-        let expected = BTreeSet::from_iter(admin.deliver_offers(&control, crate::control::ITEMS_PER_LOCK + 1));
+        let node = admin.admit_member().await;
+        let expected = BTreeSet::from_iter(admin.deliver_offers(&node, crate::replica::ITEMS_PER_LOCK + 1));
         let build_rule = |pattern| -> Subscription {
             serde_json::from_value(serde_json::json!({ "directory": "/incoming", "pattern": pattern })).unwrap()
         };
-        assert_eq!(scan_index(&control, build_rule("*.mov").build_filter(None)).await, Ok(expected));
-        assert_eq!(scan_index(&control, build_rule("*.wav").build_filter(None)).await, Ok(BTreeSet::new()));
+        assert_eq!(scan_index(&node.replica, build_rule("*.mov").build_filter(None)).await, Ok(expected));
+        assert_eq!(scan_index(&node.replica, build_rule("*.wav").build_filter(None)).await, Ok(BTreeSet::new()));
         let other_id = Some(MemberId::from_bytes([1; _]));
-        assert_eq!(scan_index(&control, build_rule("*.mov").build_filter(other_id)).await, Ok(BTreeSet::new()));
+        assert_eq!(scan_index(&node.replica, build_rule("*.mov").build_filter(other_id)).await, Ok(BTreeSet::new()));
     }
 }

@@ -8,10 +8,10 @@ use reelswarm_crypto::FileId;
 use reelswarm_store::{PlaintextReader, is_continuation};
 use serde::{Deserialize, Serialize};
 
+use super::Environment;
 use super::version_stacks::build_key;
 use crate::blocking::run_blocking;
-use crate::catalog::FileLookup;
-use crate::control::Control;
+use crate::catalog::{Catalog, FileLookup};
 use crate::error::NodeError;
 use crate::sharing::ShareState;
 
@@ -21,8 +21,8 @@ pub(super) struct ShareVersions(BTreeMap<String, Vec<FileId>>);
 
 impl ShareVersions {
     /// Without `has_same_files`, the share is a separate export whatever its bytes are, and no earlier one is retracted.
-    pub fn add_share(&mut self, control: &Control, file_id: FileId, has_same_files: bool) {
-        if let FileLookup::Shared(info) = control.get_file(file_id) {
+    pub fn add_share(&mut self, catalog: &Catalog, file_id: FileId, has_same_files: bool) {
+        if let FileLookup::Shared(info) = catalog.get_file(file_id) {
             let file_ids = self.0.entry(info.name).or_default();
             if !has_same_files {
                 file_ids.clear();
@@ -48,24 +48,28 @@ impl ShareVersions {
     /// Compares each share with its successor once that is saved. Returns whether `self` has changed.
     pub async fn retract_premature_shares(
         &mut self,
-        control: &Control,
+        environment: &Environment,
         mut on_retraction: impl FnMut(FileId),
     ) -> Result<bool, NodeError> {
         let mut has_changed = false;
         for file_ids in self.0.values_mut() {
             while let [earlier_id, later_id, ..] = file_ids[..] {
                 if matches!(
-                    control.get_file(later_id),
+                    environment.catalog.get_file(later_id),
                     FileLookup::Withdrawn | FileLookup::Conflicted | FileLookup::Unknown
                 ) {
                     file_ids.remove(1);
-                } else if control.get_share_status(later_id).is_ok_and(|status| status.state == ShareState::Saved) {
+                } else if environment
+                    .shares
+                    .get_share_status(later_id)
+                    .is_ok_and(|status| status.state == ShareState::Saved)
+                {
                     // A copy that stays unreadable must not stop the watch.
-                    let result = is_premature(control, earlier_id, later_id).await.inspect_err(|error| {
+                    let result = is_premature(environment, earlier_id, later_id).await.inspect_err(|error| {
                         tracing::warn!(%earlier_id, %later_id, %error, "a watch cannot compare two shares");
                     });
                     if result == Ok(true) {
-                        control.retract_file(earlier_id).await?;
+                        environment.shares.retract_file(earlier_id).await?;
                         on_retraction(earlier_id);
                         tracing::info!(%earlier_id, %later_id, "a watch retracted a share whose export had continued");
                     }
@@ -81,15 +85,15 @@ impl ShareVersions {
 }
 
 /// Reads this device's copies, since the source may have changed again. Returns false if one is missing.
-async fn is_premature(control: &Control, earlier_id: FileId, later_id: FileId) -> Result<bool, NodeError> {
-    let kind = match [earlier_id, later_id].map(|file_id| control.get_file(file_id)) {
+async fn is_premature(environment: &Environment, earlier_id: FileId, later_id: FileId) -> Result<bool, NodeError> {
+    let kind = match [earlier_id, later_id].map(|file_id| environment.catalog.get_file(file_id)) {
         [FileLookup::Shared(earlier), FileLookup::Shared(later)] if earlier.kind == later.kind => later.kind,
         _ => return Ok(false),
     };
-    let (keys, control) =
-        (control.unwrap_file_key(earlier_id)?.zip(control.unwrap_file_key(later_id)?), control.clone());
+    let (catalog, copies) = (&environment.catalog, environment.copies.clone());
+    let keys = catalog.unwrap_file_key(earlier_id)?.zip(catalog.unwrap_file_key(later_id)?);
     run_blocking(move || {
-        let copies = control.open_whole_copy(earlier_id).zip(control.open_whole_copy(later_id));
+        let copies = copies.open_whole_copy(earlier_id).zip(copies.open_whole_copy(later_id));
         let Some(((earlier, later), (earlier_key, later_key))) = copies.zip(keys) else { return Ok(false) };
         let (earlier, later) = (PlaintextReader::new(&earlier, &earlier_key), PlaintextReader::new(&later, &later_key));
         is_continuation(kind, earlier, later)

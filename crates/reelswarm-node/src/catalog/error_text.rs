@@ -3,12 +3,12 @@
 use reelswarm_crypto::FileId;
 use reelswarm_log::Log;
 
-use crate::control::Control;
+use super::Catalog;
 use crate::error::NodeError;
 use crate::text::abbreviate_id;
 
 /// Replaces each full file ID with the name and the short ID, and any advice that needs a removed sharer.
-pub(crate) fn explain_error(control: &Control, mut error: NodeError) -> NodeError {
+pub(crate) fn explain_error(catalog: &Catalog, mut error: NodeError) -> NodeError {
     // Only the full ID selects an unconfirmed share.
     if error.message.contains("full ID") {
         return error;
@@ -17,8 +17,8 @@ pub(crate) fn explain_error(control: &Control, mut error: NodeError) -> NodeErro
     let words = error.message.split(' ').map(|word| {
         let (digits, punctuation) = word.split_at(word.trim_end_matches([',', ';', ':']).len());
         let Ok(file_id) = digits.parse::<FileId>() else { return word.to_owned() };
-        removed_sharer = control.read_log(|log| find_removed_sharer(log, file_id));
-        match control.get_file_name(file_id) {
+        removed_sharer = catalog.replica.read_log(|log| find_removed_sharer(log, file_id));
+        match catalog.get_file_name(file_id) {
             Some(name) => format!("{name:?} ({}){punctuation}", abbreviate_id(file_id)),
             None => abbreviate_id(file_id) + punctuation,
         }

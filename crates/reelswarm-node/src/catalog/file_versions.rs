@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
+use reelswarm_log::FileRef;
 use reelswarm_log::{FileState, ResolveError, Version};
 use tokio::time::{Instant, sleep};
 
+use super::Catalog;
 use super::selector::has_id_prefix;
 use super::views::VersionSummary;
-use crate::control::Control;
 use crate::error::{ErrorKind, NodeError};
-use crate::retention::identify_pins;
+use crate::rpc::RpcClient;
 use crate::text::abbreviate_id;
 
 /// The time in which the group converges after a partition.
@@ -19,23 +20,33 @@ const SILENT_SHARER_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_NAMED_HOLDER_COUNT: usize = 5;
 
-pub struct FileVersions<'a>(pub &'a Control);
+pub struct FileVersions<'a>(pub &'a Catalog);
 
 impl FileVersions<'_> {
     /// Returns the stack that `selector` names, oldest first.
     pub fn list_versions(&self, selector: &str) -> Result<Vec<VersionSummary>, NodeError> {
         let file_id = self.match_versions(selector)?[0];
-        let stack = self.0.read_log(|log| log.get_version_stack(file_id))?;
+        let stack = self.0.replica.read_log(|log| log.get_version_stack(file_id))?;
         let latest_id = stack.select_latest().ok().map(|version| version.file_id);
         Ok(stack.iter_versions().map(|version| summarize_version(version, latest_id)).collect())
     }
 
     /// Resolves the file of a fetch, or with `is_latest` the latest version in its stack. Waits for the entries of a
     /// full ID, and for any share that a removed device has erased, which the selector could match too.
-    pub async fn resolve_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
+    ///
+    /// `identify_pins` finds the IDs of compacted files, given their references and holders.
+    pub async fn resolve_fetched<F>(
+        &self,
+        selector: &str,
+        is_latest: bool,
+        identify_pins: impl Fn(BTreeMap<FileRef, Vec<DeviceId>>) -> F,
+    ) -> Result<FileId, NodeError>
+    where
+        F: Future<Output = BTreeMap<FileRef, FileId>>,
+    {
         match selector.parse() {
             Ok(file_id) if !is_latest => return Ok(file_id),
-            Ok(file_id) => self.0.wait_until(|| self.is_file_known(file_id).then_some(())).await,
+            Ok(file_id) => self.0.replica.wait_until(|| self.is_file_known(file_id).then_some(())).await,
             Err(_) => {}
         }
         let (mut queried_refs, mut pinned_ids) = (BTreeSet::new(), BTreeMap::new());
@@ -43,6 +54,7 @@ impl FileVersions<'_> {
             let file_id = self.select_fetched(selector, is_latest)?;
             let (remaining_time, mut pins) = self
                 .0
+                .replica
                 .read_replica(|replica| (replica.get_republication_wait(file_id), replica.list_awaited_pins(file_id)));
             if let Some(remaining_time) = remaining_time {
                 sleep(remaining_time.min(POLL_INTERVAL)).await;
@@ -52,10 +64,10 @@ impl FileVersions<'_> {
                 // Most of them belong to validly retracted files, whose pins stay for the grace period.
                 if pins.keys().any(|file_ref| !queried_refs.contains(file_ref)) {
                     queried_refs.extend(pins.keys().copied());
-                    pinned_ids.extend(identify_pins(self.0, &pins).await);
+                    pinned_ids.extend(identify_pins(pins).await);
                     continue;
                 }
-                self.0.read_log(|log| {
+                self.0.replica.read_log(|log| {
                     let may_be_erased = |id: &FileId| log.is_number_erased(id.share_number());
                     pins.retain(|file_ref, _| pinned_ids.get(file_ref).is_none_or(may_be_erased));
                 });
@@ -71,7 +83,7 @@ impl FileVersions<'_> {
     }
 
     fn describe_erased_version(&self, file_id: FileId, holder_ids: &BTreeSet<DeviceId>) -> NodeError {
-        self.0.read_log(|log| {
+        self.0.replica.read_log(|log| {
         let devices = holder_ids.iter().take(MAX_NAMED_HOLDER_COUNT).filter_map(|&id| log.get_device(id));
         let names = Vec::from_iter(
             devices.map(|device| format!("{} ({})", device.member_name, abbreviate_id(device.device_id))),
@@ -87,11 +99,11 @@ impl FileVersions<'_> {
 
     /// Returns once the share of `file_id` has failed for lack of a copy, unless this device has one.
     pub async fn wait_for_loss(&self, file_id: FileId) -> NodeError {
-        self.0.wait_until(|| self.find_loss(file_id)).await
+        self.0.replica.wait_until(|| self.find_loss(file_id)).await
     }
 
     fn find_loss(&self, file_id: FileId) -> Option<NodeError> {
-        self.0.read_replica(|replica| {
+        self.0.replica.read_replica(|replica| {
             (replica.log().is_share_lost(file_id)
                 && !replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete))
             .then(|| {
@@ -102,7 +114,7 @@ impl FileVersions<'_> {
     }
 
     fn is_file_known(&self, file_id: FileId) -> bool {
-        self.0.read_replica(|replica| {
+        self.0.replica.read_replica(|replica| {
             let log = replica.log();
             replica.is_removed()
                 || (log.get_member_id(file_id.device()).is_some() && log.get_file_state(file_id) != FileState::Unknown)
@@ -112,12 +124,17 @@ impl FileVersions<'_> {
     /// Returns an error once the only source of `file_id` has been silent for [`SILENT_SHARER_TIMEOUT`], if there is
     /// an earlier version. That is not delivered instead, because the device may only be asleep. A lost share
     /// ends likewise.
-    pub async fn detect_silent_sharer(&self, file_id: FileId, get_completed_bytes: impl Fn() -> u64) -> NodeError {
+    pub async fn detect_silent_sharer(
+        &self,
+        rpc: &RpcClient,
+        file_id: FileId,
+        get_completed_bytes: impl Fn() -> u64,
+    ) -> NodeError {
         let (sharer, mut activity_time, mut completed_bytes) = (file_id.device(), Instant::now(), 0);
         loop {
             sleep(POLL_INTERVAL).await;
             let has_progress = std::mem::replace(&mut completed_bytes, get_completed_bytes()) != completed_bytes;
-            if has_progress || sharer == self.0.device_id() {
+            if has_progress || sharer == self.0.replica.device_id() {
                 activity_time = Instant::now();
             }
             if activity_time.elapsed() < SILENT_SHARER_TIMEOUT {
@@ -127,8 +144,8 @@ impl FileVersions<'_> {
                 return error;
             }
             if let Some(earlier_id) = self.find_sealed_predecessor(file_id)
-                && !self.0.probe_device(sharer).await
-                && !self.0.is_reachable(sharer)
+                && !rpc.probe_device(sharer).await
+                && !self.0.replica.is_reachable(sharer)
             {
                 let message = format!(
                     "the latest version is not completely shared, and its sharing device does not answer; try again \
@@ -142,7 +159,7 @@ impl FileVersions<'_> {
 
     /// Returns `None` unless `file_id` is still being sealed, or only its sharing device is known to have had a copy.
     fn find_sealed_predecessor(&self, file_id: FileId) -> Option<FileId> {
-        self.0.read_replica(|replica| {
+        self.0.replica.read_replica(|replica| {
             let stack = replica.log().get_version_stack(file_id).ok()?;
             let has_other_copy = replica.log().list_holders(file_id).iter().any(|&(id, _)| id != file_id.device())
                 || replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete || copy.has_output);
@@ -159,7 +176,9 @@ impl FileVersions<'_> {
     fn select_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
         let file_ids = self.match_versions(selector)?;
         match file_ids[..] {
-            [file_id, ..] if is_latest => Ok(self.0.read_replica(|replica| replica.select_latest_version(file_id))?),
+            [file_id, ..] if is_latest => {
+                Ok(self.0.replica.read_replica(|replica| replica.select_latest_version(file_id))?)
+            }
             [file_id] => Ok(file_id),
             _ => {
                 let error = ResolveError::Ambiguous { query: selector.into(), file_ids };
@@ -176,7 +195,7 @@ impl FileVersions<'_> {
         if let [file_id] = file_ids[..] {
             return Ok(file_id);
         }
-        let latest_id = self.0.read_replica(|replica| replica.select_latest_version(file_ids[0]))?;
+        let latest_id = self.0.replica.read_replica(|replica| replica.select_latest_version(file_ids[0]))?;
         if !file_ids.contains(&latest_id) {
             return Err(ResolveError::Ambiguous { query: selector.into(), file_ids }.into());
         }
@@ -185,7 +204,7 @@ impl FileVersions<'_> {
 
     /// Returns a warning if `file_id` is not the latest version of its stack.
     pub fn check_latest(&self, file_id: FileId) -> Option<String> {
-        let stack = self.0.read_log(|log| log.get_version_stack(file_id).ok())?;
+        let stack = self.0.replica.read_log(|log| log.get_version_stack(file_id).ok())?;
         let version = stack.iter_versions().find(|version| version.file_id == file_id)?;
         let problem = match stack.select_latest() {
             Ok(latest) if latest.file_id == file_id => return None,
@@ -200,7 +219,7 @@ impl FileVersions<'_> {
         Some(format!("{problem}; `reelswarm versions {}` lists the versions", abbreviate_id(file_id)))
     }
 
-    /// As [`Control::resolve_file`], but accepts several matches if all are in one stack. Returns at least one.
+    /// As [`Catalog::resolve_file`], but accepts several matches if all are in one stack. Returns at least one.
     fn match_versions(&self, selector: &str) -> Result<Vec<FileId>, ResolveError> {
         match self.0.match_file(selector) {
             Err(ResolveError::Ambiguous { file_ids, .. }) if self.is_one_stack(&file_ids) => Ok(file_ids),
@@ -209,7 +228,7 @@ impl FileVersions<'_> {
     }
 
     fn is_one_stack(&self, file_ids: &[FileId]) -> bool {
-        let Ok(stack) = self.0.read_log(|log| log.get_version_stack(file_ids[0])) else { return false };
+        let Ok(stack) = self.0.replica.read_log(|log| log.get_version_stack(file_ids[0])) else { return false };
         let version_ids: HashSet<_> = stack.iter_versions().map(|version| version.file_id).collect();
         file_ids.iter().all(|file_id| version_ids.contains(file_id) || stack.is_lost(*file_id))
     }

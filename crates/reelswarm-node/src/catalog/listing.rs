@@ -10,8 +10,8 @@ use std::ops::Range;
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{FileMatch, FileSnapshot, FileState, FileView, VerifiedEntry};
 
+use super::Catalog;
 use super::views::FileSummary;
-use crate::control::Control;
 
 /// What the filter of a listing can read.
 pub struct FileAttributes<'a> {
@@ -57,7 +57,7 @@ impl FileSelection {
     }
 }
 
-impl Control {
+impl Catalog {
     /// Orders the listed files that pass `is_match` by descending `get_priority`, then by name and ID. Returns those at
     /// the indexes in `page`.
     pub fn search_files(
@@ -81,7 +81,7 @@ impl Control {
         get_priority: impl Fn(&FileView) -> u64,
         page: Range<usize>,
     ) -> FileSelection {
-        let (member_names, snapshot): (HashMap<_, _>, _) = self.read_log(|log| {
+        let (member_names, snapshot): (HashMap<_, _>, _) = self.replica.read_log(|log| {
             (
                 log.iter_member_names().map(|(device_id, name)| (device_id, name.to_owned())).collect(),
                 log.snapshot_files(),
@@ -108,7 +108,7 @@ impl Control {
     }
 
     fn list_held_files(&self) -> HashSet<FileId> {
-        let copies = self.read_replica(|replica| replica.list_local_copies().into_iter());
+        let copies = self.replica.read_replica(|replica| replica.list_local_copies().into_iter());
         copies
             .filter(|copy| (copy.is_complete || copy.has_output) && (copy.is_seeded || copy.is_pinned))
             .map(|copy| copy.file_id)

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::{AuthorError, Log, MIN_ID_PREFIX_DIGITS, MemberId};
 
-use crate::control::Control;
+use super::Catalog;
 use crate::error::{ErrorKind, NodeError};
 use crate::text::{abbreviate_id, fold_member_name};
 
-impl Control {
+impl Catalog {
     /// Returns the current member with the name or ID prefix `selector`.
     pub fn resolve_member(&self, selector: &str) -> Result<MemberId, NodeError> {
         self.resolve_candidate(selector, Log::is_current)
@@ -25,7 +25,7 @@ impl Control {
         selector: &str,
         is_candidate: fn(&Log, DeviceId) -> bool,
     ) -> Result<MemberId, NodeError> {
-        self.read_log(|log| {
+        self.replica.read_log(|log| {
             select_member(log, selector, |device_id| is_candidate(log, device_id))?.ok_or_else(|| {
                 NodeError::refusal(format!(
                     "no member matches {selector:?}; `reelswarm members` shows the names and IDs"
@@ -37,7 +37,7 @@ impl Control {
     /// Returns all devices of the member with the name or ID prefix `selector`, or none if no member matches.
     /// A former member matches while it has a listed file.
     pub fn list_sharer_devices(&self, selector: &str) -> Result<HashSet<DeviceId>, NodeError> {
-        self.read_log(|log| {
+        self.replica.read_log(|log| {
             let member_id = select_member(log, selector, |device_id| {
                 log.is_current(device_id)
                     || log

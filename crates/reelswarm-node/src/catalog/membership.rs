@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use reelswarm_log::{Device, DeviceInfo, Member, Role};
 
+use super::Catalog;
 use super::views::{DeviceSummary, MemberSummary};
-use crate::control::Control;
-use crate::removal::join_names;
+use crate::text::join_names;
 
-impl Control {
+impl Catalog {
     /// Sorted by name, then by ID.
     pub fn list_members(&self) -> Vec<MemberSummary> {
-        self.read_log(|log| {
+        self.replica.read_log(|log| {
             let summarize_member = |member: Member| {
                 let devices = member.devices.iter().filter_map(|&device_id| log.get_device(device_id));
                 let devices: Vec<_> = devices.map(summarize_device).collect();
@@ -24,7 +24,7 @@ impl Control {
 
     /// Returns a warning if this device has shared files while it did not know some members.
     pub fn describe_missed_members(&self) -> Option<String> {
-        self.read_replica(|replica| {
+        self.replica.read_replica(|replica| {
         let (log, files) = (replica.log(), replica.list_missed_members());
         let file_names =
             files.iter().filter_map(|(file_id, _)| Some(format!("{:?}", log.get_file(*file_id)?.description.name)));
@@ -43,7 +43,7 @@ impl Control {
 
     /// Returns a warning if members are listed although a rejected admin has removed them or their devices.
     pub fn describe_restrictions(&self) -> Option<String> {
-        self.read_log(|log| {
+        self.replica.read_log(|log| {
             let device_ids = log.iter_current_device_ids().filter(|&device_id| log.is_restricted(device_id));
             let names =
                 BTreeSet::from_iter(device_ids.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));

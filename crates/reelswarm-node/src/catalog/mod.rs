@@ -1,5 +1,6 @@
 //! The group's files and members, as users name and list them.
 
+mod device_names;
 mod error_text;
 mod file_versions;
 mod files;
@@ -9,10 +10,29 @@ mod membership;
 mod selector;
 mod views;
 
+pub use self::device_names::{NamedDevice, name_devices};
 pub(crate) use self::error_text::explain_error;
 pub use self::file_versions::FileVersions;
-pub use self::files::{FileInfo, FileLookup, ShareDescription};
+pub(crate) use self::files::check_file_state;
+pub use self::files::{FileInfo, FileLookup};
 pub use self::listing::{FileAttributes, FileSelection};
 pub(crate) use self::member_names::{check_new_name, count_named_members, select_member};
 pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
 pub use self::views::{FileSummary, MemberSummary, SeederSummary, VersionSummary};
+use crate::replica::ReplicaHandle;
+
+/// Answers from the local index at once.
+#[derive(Clone)]
+pub struct Catalog {
+    replica: ReplicaHandle,
+}
+
+impl Catalog {
+    pub(crate) fn new(replica: ReplicaHandle) -> Self {
+        Self { replica }
+    }
+
+    pub(crate) fn replica(&self) -> &ReplicaHandle {
+        &self.replica
+    }
+}

@@ -15,15 +15,16 @@ use reelswarm_proto::swarm::TrafficClass;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+use super::Copies;
 use crate::blocking::run_blocking;
-use crate::control::Control;
 use crate::error::{ErrorKind, NodeError};
+use crate::replica::{CopyExecutor, ReplicaHandle};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What the control plane needs from the data path.
+/// What the replica needs from the data path.
 pub(crate) trait CopyFetcher: Send + Sync {
-    /// Completes or repairs the stored copy, and reports it to the control plane.
+    /// Completes or repairs the stored copy, and reports it to the replica.
     fn fetch_copy(&self, file_id: FileId, class: TrafficClass) -> BoxFuture<'_, Result<(), NodeError>>;
 
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64>;
@@ -43,73 +44,15 @@ pub(crate) enum Deletion {
 }
 
 pub(crate) struct CopyTasks {
-    control: Control,
+    copies: Copies,
     fetcher: Arc<dyn CopyFetcher>,
     tasks: JoinSet<(TaskKey, Option<Event>)>,
     current_tasks: HashMap<TaskKey, AbortHandle>,
 }
 
 impl CopyTasks {
-    pub fn new(control: Control, fetcher: Arc<dyn CopyFetcher>) -> Self {
-        Self { control, fetcher, tasks: JoinSet::new(), current_tasks: HashMap::new() }
-    }
-
-    pub fn start_fetch(&mut self, file_id: FileId) {
-        let (control, fetcher) = (self.control.clone(), self.fetcher.clone());
-        let is_second_copy = control.read_replica(|replica| {
-            replica.get_file_durability(file_id).is_none_or(|file| file.pinned_copy_count <= 1)
-        });
-        let class = if is_second_copy { TrafficClass::Replica } else { TrafficClass::Repair };
-        self.start_task(TaskKey::Fetch(file_id), async move {
-            // A successful transfer has reported its copy while it held a lease.
-            let error = tokio::select! {
-                result = fetcher.fetch_copy(file_id, class) => result.err()?,
-                never = report_progress(&control, &*fetcher, file_id) => match never {},
-            };
-            tracing::warn!(%file_id, %error, "cannot fetch a copy");
-            Some(Event::FetchFailed { file_id, is_out_of_space: error.kind == ErrorKind::NoSpace })
-        });
-    }
-
-    pub fn cancel_fetch(&mut self, file_id: FileId) {
-        self.cancel_task(TaskKey::Fetch(file_id));
-    }
-
-    pub fn start_verification(&mut self, file_id: FileId) {
-        let control = self.control.clone();
-        self.start_task(TaskKey::Verification(file_id), async move { Some(control.check_copy_content(file_id).await) });
-    }
-
-    pub fn start_presence_check(&mut self, file_id: FileId) {
-        let control = self.control.clone();
-        self.start_task(
-            TaskKey::PresenceCheck(file_id),
-            async move { Some(control.check_copy_presence(file_id).await) },
-        );
-    }
-
-    pub fn start_deletion(&mut self, file_id: FileId) {
-        self.cancel_task(TaskKey::PresenceCheck(file_id));
-        self.cancel_task(TaskKey::Verification(file_id));
-        self.control.0.verified_change_times.lock().remove_time(file_id);
-        self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(Deletion::Copy(file_id)));
-    }
-
-    pub fn forget_output(&mut self, file_id: FileId) {
-        self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(Deletion::OutputRecord(file_id)));
-    }
-
-    /// Waits for a task to end. Returns `None` at once if there is none.
-    pub async fn report_next_result(&mut self) -> Option<()> {
-        if let Ok((task_id, (key, event))) = self.tasks.join_next_with_id().await?
-            && self.current_tasks.get(&key).is_some_and(|task| task.id() == task_id)
-        {
-            self.current_tasks.remove(&key);
-            if let Some(event) = event {
-                self.control.report_event(event);
-            }
-        }
-        Some(())
+    pub fn new(copies: Copies, fetcher: Arc<dyn CopyFetcher>) -> Self {
+        Self { copies, fetcher, tasks: JoinSet::new(), current_tasks: HashMap::new() }
     }
 
     fn start_task(&mut self, key: TaskKey, task: impl Future<Output = Option<Event>> + Send + 'static) {
@@ -124,27 +67,89 @@ impl CopyTasks {
     }
 }
 
-async fn report_progress(control: &Control, fetcher: &dyn CopyFetcher, file_id: FileId) -> Infallible {
+impl CopyExecutor for CopyTasks {
+    fn start_fetch(&mut self, file_id: FileId) {
+        let (replica, fetcher) = (self.copies.replica.clone(), self.fetcher.clone());
+        let is_second_copy = replica.read_replica(|replica| {
+            replica.get_file_durability(file_id).is_none_or(|file| file.pinned_copy_count <= 1)
+        });
+        let class = if is_second_copy { TrafficClass::Replica } else { TrafficClass::Repair };
+        self.start_task(TaskKey::Fetch(file_id), async move {
+            // A successful transfer has reported its copy while it held a lease.
+            let error = tokio::select! {
+                result = fetcher.fetch_copy(file_id, class) => result.err()?,
+                never = report_progress(&replica, &*fetcher, file_id) => match never {},
+            };
+            tracing::warn!(%file_id, %error, "cannot fetch a copy");
+            Some(Event::FetchFailed { file_id, is_out_of_space: error.kind == ErrorKind::NoSpace })
+        });
+    }
+
+    fn cancel_fetch(&mut self, file_id: FileId) {
+        self.cancel_task(TaskKey::Fetch(file_id));
+    }
+
+    fn start_verification(&mut self, file_id: FileId) {
+        let copies = self.copies.clone();
+        self.start_task(TaskKey::Verification(file_id), async move { Some(copies.check_copy_content(file_id).await) });
+    }
+
+    fn start_presence_check(&mut self, file_id: FileId) {
+        let copies = self.copies.clone();
+        self.start_task(
+            TaskKey::PresenceCheck(file_id),
+            async move { Some(copies.check_copy_presence(file_id).await) },
+        );
+    }
+
+    fn start_deletion(&mut self, file_id: FileId) {
+        self.cancel_task(TaskKey::PresenceCheck(file_id));
+        self.cancel_task(TaskKey::Verification(file_id));
+        self.copies.state.verified_change_times.lock().remove_time(file_id);
+        self.copies.state.pending_deletions.send_modify(|deletions| deletions.push_back(Deletion::Copy(file_id)));
+    }
+
+    fn forget_output(&mut self, file_id: FileId) {
+        self.copies
+            .state
+            .pending_deletions
+            .send_modify(|deletions| deletions.push_back(Deletion::OutputRecord(file_id)));
+    }
+
+    async fn report_next_result(&mut self) -> Option<()> {
+        if let Ok((task_id, (key, event))) = self.tasks.join_next_with_id().await?
+            && self.current_tasks.get(&key).is_some_and(|task| task.id() == task_id)
+        {
+            self.current_tasks.remove(&key);
+            if let Some(event) = event {
+                self.copies.replica.report_event(event);
+            }
+        }
+        Some(())
+    }
+}
+
+async fn report_progress(replica: &ReplicaHandle, fetcher: &dyn CopyFetcher, file_id: FileId) -> Infallible {
     loop {
         sleep(PROGRESS_INTERVAL).await;
         if let Some(completed_bytes) = fetcher.get_completed_bytes(file_id) {
-            control.report_event(Event::CopyProgress { file_id, completed_bytes });
+            replica.report_event(Event::CopyProgress { file_id, completed_bytes });
         }
     }
 }
 
 /// Deletes the queued copies in order. Each stays in the queue until it is gone, so that callers can wait for that.
-pub(crate) async fn run_deletions(control: Control) {
-    let mut deletions = control.0.pending_deletions.subscribe();
+pub(crate) async fn run_deletions(copies: Copies) {
+    let mut deletions = copies.state.pending_deletions.subscribe();
     while let Ok(deletion) = deletions.wait_for(|queue| !queue.is_empty()).await.map(|queue| queue[0]) {
-        let owner = control.clone();
+        let owner = copies.clone();
         let delete = move || match deletion {
-            Deletion::Copy(file_id) => owner.store().delete_copy(file_id),
-            Deletion::OutputRecord(file_id) => owner.0.outputs.forget_output(file_id),
+            Deletion::Copy(file_id) => owner.store.delete_copy(file_id),
+            Deletion::OutputRecord(file_id) => owner.outputs.forget_output(file_id),
         };
         if let Err(error) = run_blocking(delete).await {
             tracing::warn!(?deletion, %error, "cannot delete a copy; it is found again at the next start");
         }
-        control.0.pending_deletions.send_modify(|queue| _ = queue.pop_front());
+        copies.state.pending_deletions.send_modify(|queue| _ = queue.pop_front());
     }
 }

@@ -10,7 +10,7 @@ use reelswarm_store::{CopySummary, DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::control::Control;
+use super::Copies;
 use crate::data_directory::Record;
 
 /// Followed by the file ID.
@@ -84,12 +84,13 @@ impl ChangeTimes {
     }
 }
 
-pub(crate) async fn run_change_time_writes(control: Control) {
+pub(crate) async fn run_change_time_writes(copies: Copies) {
     loop {
         sleep(WRITE_INTERVAL).await;
-        let local_records = control.0.verified_change_times.lock().take_changes();
+        let local_records = copies.state.verified_change_times.lock().take_changes();
         if !local_records.is_empty()
-            && let Err(error) = control.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await
+            && let Err(error) =
+                copies.replica.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await
         {
             tracing::debug!(%error, "cannot record the ctimes of verified copies");
         }

@@ -9,9 +9,9 @@ use reelswarm_proto::replica::Event;
 use reelswarm_store::{CopyVerification, PieceStore};
 use tokio::time::{Instant, sleep_until};
 
+use super::Copies;
 use super::change_times::ChangeTime;
 use crate::blocking::run_blocking;
-use crate::control::Control;
 use crate::error::NodeError;
 
 /// Without a rate limit, one blocking call makes this many reads of a few MiB. A cancellation applies between calls.
@@ -32,7 +32,7 @@ pub(crate) enum CopyCondition {
     Damaged,
 }
 
-impl Control {
+impl Copies {
     pub(crate) async fn check_copy_content(&self, file_id: FileId) -> Event {
         // Read first, so that a write during the verification causes another one.
         let change_time = self.read_change_time(file_id).await;
@@ -40,17 +40,17 @@ impl Control {
         // The requester cannot rely on an unreadable copy, so it is withdrawn like a damaged one.
         let result = result.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot verify a copy"));
         let (Ok(CopyCondition::Intact), Some(change_time)) = (result, change_time) else {
-            self.0.verified_change_times.lock().invalidate_time(file_id);
+            self.state.verified_change_times.lock().invalidate_time(file_id);
             return Event::CopyDamaged(file_id);
         };
-        self.0.verified_change_times.lock().set_time(file_id, change_time);
+        self.state.verified_change_times.lock().set_time(file_id, change_time);
         Event::CopyVerified(file_id)
     }
 
     pub(crate) async fn check_copy_presence(&self, file_id: FileId) -> Event {
         match self.read_change_time(file_id).await {
             None => Event::CopyDamaged(file_id),
-            Some(time) if self.0.verified_change_times.lock().get_time(file_id) == Some(time) => {
+            Some(time) if self.state.verified_change_times.lock().get_time(file_id) == Some(time) => {
                 Event::CopyPresent(file_id)
             }
             Some(_) => Event::CopyModified(file_id),
@@ -60,7 +60,7 @@ impl Control {
     /// Keeps an earlier value, because only the seal or fetch that created a copy has hashed all of its pieces.
     pub(crate) async fn record_first_commit(&self, file_id: FileId) {
         if let Some(change_time) = self.read_change_time(file_id).await {
-            let mut times = self.0.verified_change_times.lock();
+            let mut times = self.state.verified_change_times.lock();
             if times.get_time(file_id).is_none() {
                 times.set_time(file_id, change_time);
             }

@@ -3,14 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Holding};
 use reelswarm_proto::replica::Event;
 use tokio::time::{Instant, timeout_at};
 
-use crate::control::Control;
-use crate::rpc::{CopyReply, GuestMessage, Survey, run_survey};
+use super::Copies;
+use crate::rpc::QueryCopies;
 
 /// The holder opens each copy, so one query takes up to a few seconds on a hard disk.
 const MAX_QUERIED_FILE_COUNT: usize = 256;
@@ -26,62 +25,23 @@ pub(crate) struct CopyConfirmations {
     pub holders: BTreeSet<DeviceId>,
 }
 
-struct CopySurvey {
-    control: Control,
-    file_ids: Vec<FileId>,
-    /// These are indexes into `file_ids`.
-    unconfirmed_indexes: BTreeSet<usize>,
-    indexes_by_holder: HashMap<DeviceId, Vec<usize>>,
-    /// The retracted files, which any device may hold.
-    unlisted_indexes: Vec<usize>,
-    /// The devices that have confirmed each of `file_ids`.
-    holders: Vec<Vec<DeviceId>>,
-    required_count: usize,
-}
-
-impl Survey for CopySurvey {
-    /// The indexes of the files that one holder has confirmed.
-    type Answer = (DeviceId, Vec<usize>);
-
-    fn is_complete(&self) -> bool {
-        self.unconfirmed_indexes.is_empty()
-    }
-
-    fn create_request(&self, holder: DeviceId) -> Option<BoxFuture<'static, Self::Answer>> {
-        let indexes = self.indexes_by_holder.get(&holder).into_iter().flatten().chain(&self.unlisted_indexes);
-        let indexes = indexes.filter(|index| self.unconfirmed_indexes.contains(index));
-        let files: Vec<_> = indexes.map(|&index| (index, self.file_ids[index])).collect();
-        (!files.is_empty()).then(|| Box::pin(query_holder(self.control.clone(), holder, files)) as _)
-    }
-
-    fn record_answer(&mut self, (holder, mut indexes): Self::Answer) {
-        indexes.retain(|index| self.unconfirmed_indexes.contains(index));
-        for index in indexes {
-            self.holders[index].push(holder);
-            if self.control.read_replica(|replica| replica.count_machines(&self.holders[index])) >= self.required_count
-            {
-                self.unconfirmed_indexes.remove(&index);
-            }
-        }
-    }
-}
-
-async fn query_holder(control: Control, holder: DeviceId, files: Vec<(usize, FileId)>) -> (DeviceId, Vec<usize>) {
+/// Returns the indexes of the `files` that `holder` confirms.
+async fn query_holder(copies: &Copies, holder: DeviceId, files: Vec<(usize, FileId)>) -> Vec<usize> {
     let mut confirmed_indexes = Vec::new();
     for files in files.chunks(MAX_QUERIED_FILE_COUNT) {
         let file_ids = files.iter().map(|(_, file_id)| *file_id).collect();
-        let reply = if holder == control.device_id() {
-            control.check_held_copies(file_ids).await
+        let reply = if holder == copies.replica.device_id() {
+            Ok(copies.check_held_copies(file_ids).await)
         } else {
-            control.request_guest_reply::<CopyReply>(holder, GuestMessage::QueryCopies(file_ids)).await.flatten()
+            copies.rpc.send_request(holder, QueryCopies(file_ids)).await
         };
         let Ok(flags) = reply else { break };
         confirmed_indexes.extend(files.iter().zip(flags).filter_map(|((index, _), is_held)| is_held.then_some(*index)));
     }
-    (holder, confirmed_indexes)
+    confirmed_indexes
 }
 
-impl Control {
+impl Copies {
     /// Asks current devices outside `excluded_ids`, until `required_count` machines confirm a complete copy of each file.
     pub(crate) async fn survey_copies(
         &self,
@@ -102,41 +62,53 @@ impl Control {
     ) -> CopyConfirmations {
         let indexes = Vec::from_iter(0..file_ids.len());
         let (mut indexes_by_holder, mut unlisted_indexes) = (HashMap::<DeviceId, Vec<usize>>::new(), Vec::new());
-        self.visit_with_log(&indexes, |log, index| {
-            if log.get_file_state(file_ids[index]) == FileState::Retracted {
-                return unlisted_indexes.push(index);
-            }
-            let holders = log.list_holders(file_ids[index]).into_iter();
-            let holders = holders.filter_map(|(holder, holding)| is_eligible(holding).then_some(holder));
-            // This device may not have announced all of its copies yet.
-            for holder in BTreeSet::from_iter(holders.chain([self.device_id()])) {
-                indexes_by_holder.entry(holder).or_default().push(index);
-            }
-        })
-        .await;
-        let mut device_ids = self.list_current_devices();
+        self.replica
+            .visit_with_log(&indexes, |log, index| {
+                if log.get_file_state(file_ids[index]) == FileState::Retracted {
+                    return unlisted_indexes.push(index);
+                }
+                let holders = log.list_holders(file_ids[index]).into_iter();
+                let holders = holders.filter_map(|(holder, holding)| is_eligible(holding).then_some(holder));
+                // This device may not have announced all of its copies yet.
+                for holder in BTreeSet::from_iter(holders.chain([self.replica.device_id()])) {
+                    indexes_by_holder.entry(holder).or_default().push(index);
+                }
+            })
+            .await;
+        let mut device_ids = self.replica.list_current_devices();
         device_ids.retain(|id| {
             !excluded_ids.contains(id) && (indexes_by_holder.contains_key(id) || !unlisted_indexes.is_empty())
         });
-        let mut survey = CopySurvey {
-            control: self.clone(),
-            holders: vec![Vec::new(); file_ids.len()],
-            file_ids,
-            unconfirmed_indexes: BTreeSet::from_iter(indexes),
-            indexes_by_holder,
-            unlisted_indexes,
-            required_count,
-        };
-        run_survey(self, &mut survey, device_ids).await;
+        let (mut survey, mut unconfirmed_indexes) = (self.rpc.start_survey(device_ids), BTreeSet::from_iter(indexes));
+        let mut holders_by_index = vec![Vec::new(); file_ids.len()];
+        while !unconfirmed_indexes.is_empty() {
+            let create_request = |holder| {
+                // Any device may hold a retracted file.
+                let indexes = indexes_by_holder.get(&holder).into_iter().flatten().chain(&unlisted_indexes);
+                let indexes = indexes.filter(|index| unconfirmed_indexes.contains(*index));
+                let files: Vec<_> = indexes.map(|&index| (index, file_ids[index])).collect();
+                (!files.is_empty()).then(|| query_holder(self, holder, files))
+            };
+            let Some((holder, mut indexes)) = survey.receive_answer(create_request).await else { break };
+            indexes.retain(|index| unconfirmed_indexes.contains(index));
+            for index in indexes {
+                holders_by_index[index].push(holder);
+                if self.replica.read_replica(|replica| replica.count_machines(&holders_by_index[index]))
+                    >= required_count
+                {
+                    unconfirmed_indexes.remove(&index);
+                }
+            }
+        }
         CopyConfirmations {
-            unconfirmed_ids: survey.unconfirmed_indexes.iter().map(|index| survey.file_ids[*index]).collect(),
-            holders: survey.holders.into_iter().flatten().collect(),
+            unconfirmed_ids: unconfirmed_indexes.iter().map(|index| file_ids[*index]).collect(),
+            holders: holders_by_index.into_iter().flatten().collect(),
         }
     }
 
     /// Returns for each file whether this device seeds or pins it, and the store has the committed copy now, unchanged
     /// since its last verification.
-    pub(crate) async fn check_held_copies(&self, mut file_ids: Vec<FileId>) -> CopyReply {
+    pub(crate) async fn check_held_copies(&self, mut file_ids: Vec<FileId>) -> Vec<bool> {
         file_ids.truncate(MAX_QUERIED_FILE_COUNT);
         let (start_time, mut flags) = (Instant::now(), vec![false; file_ids.len()]);
         for (file_id, flag) in file_ids.into_iter().zip(&mut flags) {
@@ -144,11 +116,11 @@ impl Control {
             let Ok(is_held) = timeout_at(start_time + QUERY_TIMEOUT, check).await else { break };
             *flag = is_held;
         }
-        Ok(flags)
+        flags
     }
 
     async fn check_held_copy(&self, file_id: FileId, reread_deadline: Instant) -> bool {
-        let copy = self.read_replica(|replica| {
+        let copy = self.replica.read_replica(|replica| {
             // After a restore, the ciphertext of a retracted file can lack the entries without which nobody can read it.
             let has_entries =
                 replica.log().get_file(file_id).is_some() || replica.list_recovery_entries(file_id).is_some();
@@ -158,14 +130,14 @@ impl Control {
             return false;
         }
         let event = self.check_copy_presence(file_id).await;
-        if !matches!(event, Event::CopyModified(_)) || !self.0.removals.reread_ids.lock().insert(file_id) {
+        if !matches!(event, Event::CopyModified(_)) || !self.state.reread_ids.lock().insert(file_id) {
             return matches!(event, Event::CopyPresent(_));
         }
-        let control = self.clone();
+        let copies = self.clone();
         let reread = tokio::spawn(async move {
-            let _guard = control.0.removals.reread_lock.lock().await;
-            let is_intact = control.reread_copy(file_id).await;
-            control.0.removals.reread_ids.lock().remove(&file_id);
+            let _guard = copies.state.reread_lock.lock().await;
+            let is_intact = copies.reread_copy(file_id).await;
+            copies.state.reread_ids.lock().remove(&file_id);
             is_intact
         });
         matches!(timeout_at(reread_deadline, reread).await, Ok(Ok(true)))

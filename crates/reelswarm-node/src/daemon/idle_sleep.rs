@@ -9,8 +9,7 @@ use std::time::Duration;
 use reelswarm_crypto::FileId;
 use tokio::time::{Instant, sleep};
 
-use crate::control::Control;
-use crate::sharing::ShareState;
+use crate::sharing::{ShareState, Shares};
 use crate::transfer::{Phase, Transfers};
 
 /// The shortest idle time after which macOS sleeps is one minute.
@@ -21,11 +20,11 @@ const STALL_TIMEOUT: Duration = Duration::from_mins(15);
 /// For each unfinished file, a number that changes when it makes progress.
 type Work = BTreeMap<FileId, u64>;
 
-pub async fn run_sleep_inhibitor(control: Control, transfers: Transfers) {
+pub async fn run_sleep_inhibitor(shares: Shares, transfers: Transfers) {
     let (mut monitor, mut assertion) = (ProgressMonitor::default(), None);
     loop {
         sleep(POLL_INTERVAL).await;
-        if !monitor.has_recent_progress(list_work(&control, &transfers), Instant::now()) {
+        if !monitor.has_recent_progress(list_work(&shares, &transfers), Instant::now()) {
             assertion = None;
         } else if assertion.is_none() {
             match PowerAssertion::new() {
@@ -36,8 +35,8 @@ pub async fn run_sleep_inhibitor(control: Control, transfers: Transfers) {
     }
 }
 
-fn list_work(control: &Control, transfers: &Transfers) -> Work {
-    let pending_shares = control.list_unsaved_shares().into_iter().filter(|share| share.state == ShareState::Pending);
+fn list_work(shares: &Shares, transfers: &Transfers) -> Work {
+    let pending_shares = shares.list_unsaved_shares().into_iter().filter(|share| share.state == ShareState::Pending);
     let mut work: Work = pending_shares.map(|share| (share.file_id, 0)).collect();
     for progress in transfers.list_progress() {
         let local_bytes = progress.completed_bytes + progress.verified_bytes.unwrap_or(0);

@@ -1,35 +1,30 @@
 //! Starts, connects and stops the parts of a node.
 
+mod components;
 mod idle_sleep;
 mod network_settings;
+mod stored_state;
+#[cfg(test)]
+mod tests;
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use self::idle_sleep::run_sleep_inhibitor;
+pub(crate) use self::components::Components;
 use self::network_settings::{NetworkSettings, bind_listener};
-use crate::admission::run_reinstatement_polls;
-use crate::api::{self, ApiContext};
-use crate::audit::run_audit_writer;
-use crate::config::{Config, StorageRole};
-use crate::control::Control;
-use crate::copies::{publish_storage_role, start_maintenance, update_contacts};
+use crate::api::{self};
+use crate::config::Config;
 use crate::data_directory::{DataDirectory, DeviceIdentity};
 use crate::error::NodeError;
-use crate::file_events::{flush_final_records, run_event_writer, run_share_monitor};
-use crate::removal::{run_cache_reviews, run_rescue_receiver, run_rescue_uploader};
-use crate::replica::run_driver;
-use crate::retention::{run_recovery_server, run_retained_pin_replication};
+use crate::replica::update_contacts;
 use crate::setup::delete_setup_seed;
-use crate::transfer::{TransferContext, Transfers};
-use crate::transport::Transport;
+use crate::tasks::BackgroundTasks;
 
 /// The workers run TLS, which reaches 10 Gbit/s on four cores. More would only cost memory and wakeups.
 const MAX_WORKER_COUNT: usize = 4;
@@ -67,67 +62,27 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     }
     let listener = bind_listener(bound_address, directory).await?;
 
-    let (control, scrub_progress) = Control::open(directory, identity, adapted_config.as_ref().unwrap_or(config))?;
-    let signing_key = Arc::new(identity.to_signing_key());
-    let rate_limits = config.get_rate_limits();
-    let (transport, events) = Transport::start(listener, &signing_key, Arc::new(control.clone()), rate_limits);
-    control.attach_transport(&transport);
-    let store = control.store().clone();
-    let context = TransferContext {
-        signing_key,
-        transport: transport.clone(),
-        control: control.clone(),
-        store,
-        is_relaying_enabled: config.is_relaying_enabled(),
-    };
-    let transfers = Transfers::start(context, events.swarm);
+    let (components, link_events, requests) =
+        Components::open(directory, identity, adapted_config.as_ref().unwrap_or(config), listener)?;
+    let (Components { replica, transport, transfers, .. }, tasks) = (&components, BackgroundTasks::default());
     let (stop_sender, stop_signal) = oneshot::channel::<()>();
     // The driver stays on the thread that loaded the log. The allocator keeps a heap for each thread, so only there can
     // new entries reuse the memory of compacted ones.
-    let mut driver = pin!(run_driver(
-        control.clone(),
-        transport.clone(),
-        Arc::new(transfers.clone()),
-        events.control,
-        events.guests,
-        stop_signal,
-    ));
-    if config.storage_role == StorageRole::Storage {
-        tokio::spawn(publish_storage_role(control.clone()));
-    }
-    tokio::spawn(run_audit_writer(control.clone()));
-    tokio::spawn(run_event_writer(control.clone()));
-    tokio::spawn(run_share_monitor(control.clone()));
-    tokio::spawn(run_reinstatement_polls(control.clone()));
-    tokio::spawn(run_cache_reviews(control.clone()));
-    tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
-    tokio::spawn(run_retained_pin_replication(control.clone(), transport.clone()));
-    let (rescue_sender, rescue_streams) = mpsc::channel(1);
-    tokio::spawn(run_recovery_server(control.clone(), events.uploads, rescue_sender));
-    tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), rescue_streams));
-    if cfg!(target_os = "macos") {
-        tokio::spawn(run_sleep_inhibitor(control.clone(), transfers.clone()));
-    }
+    let mut driver = pin!(components.run_driver(link_events, stop_signal, &tasks));
+    components.start_tasks(requests, config, &tasks);
     let (config_sender, reloaded_config) = watch::channel(config.clone());
     let settings = NetworkSettings {
         directory: directory.clone(),
-        control: control.clone(),
+        replica: replica.clone(),
         transport: transport.clone(),
         config: config_sender,
         bound_address,
     };
-    tokio::spawn(settings.follow_changes(reload_signal));
-    start_maintenance(&control, directory, config, scrub_progress);
-    tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %bound_address.unwrap_or(config.listen), "daemon started");
+    tasks.spawn(settings.follow_changes(reload_signal));
 
-    let context = ApiContext {
-        data_directory: directory.clone(),
-        config: config.clone(),
-        reloaded_config,
-        control: control.clone(),
-        transfers: transfers.clone(),
-        transport,
-    };
+    tracing::info!(device_id = %replica.device_id(), site = ?config.site, listen = %bound_address.unwrap_or(config.listen), "daemon started");
+
+    let context = components.build_api_context(config.clone(), reloaded_config);
     let result = tokio::select! {
         result = api::serve(context) => result,
         _ = terminate_signal.recv() => Ok(()),
@@ -140,13 +95,14 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         () = &mut driver => unreachable!("the driver runs until `stop_sender` is dropped"),
     }
     let final_writes = async {
-        tokio::join!(
+        let results = tokio::join!(
             transfers.checkpoint_copies(),
-            update_contacts(&control, directory),
-            control.reset_counter_timestamps(),
-            driver.then(|()| flush_final_records(&control))
-        )
-        .0
+            update_contacts(replica, directory),
+            replica.reset_counter_timestamps(),
+            driver.then(|()| components.flush_final_records())
+        );
+        tasks.stop().await;
+        results.0
     };
     match timeout(SHUTDOWN_TIMEOUT, final_writes).await.map_err(NodeError::other).flatten() {
         Ok(()) => tracing::info!("daemon stopped"),

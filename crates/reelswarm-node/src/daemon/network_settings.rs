@@ -9,9 +9,9 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::config::Config;
-use crate::control::Control;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
+use crate::replica::ReplicaHandle;
 use crate::transport::Transport;
 
 const ADDRESS_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ pub(crate) async fn bind_listener(
 
 pub(crate) struct NetworkSettings {
     pub directory: DataDirectory,
-    pub control: Control,
+    pub replica: ReplicaHandle,
     pub transport: Transport,
     /// The file's content at the latest successful reload, with the addresses that are in force.
     pub config: watch::Sender<Config>,
@@ -77,7 +77,7 @@ impl NetworkSettings {
             self.bound_address = Some(config.listen);
             tracing::info!(listen = %config.listen, "listening on a new address");
         }
-        self.control.publish_address(advertised_address);
+        self.replica.publish_address(advertised_address);
         Ok(())
     }
 }

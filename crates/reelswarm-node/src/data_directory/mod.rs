@@ -2,7 +2,6 @@
 //!
 //! `docs/formats/data-directory.md` specifies the contents.
 
-mod commit_counter;
 mod contacts;
 mod damaged_records;
 mod identity;
@@ -10,18 +9,16 @@ mod json_record;
 mod record;
 mod restore;
 mod store_volume;
-mod token_marker;
+
 mod volume;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use reelswarm_store::{allow_missing, create_file, replace_file, sync_parent_directory};
 
-pub(crate) use self::commit_counter::CommitCounter;
 pub(crate) use self::contacts::{ContactSelector, EntryList, list_credentials, load_contacts, save_contacts};
 pub(crate) use self::damaged_records::describe_damaged_records;
 pub(crate) use self::identity::{DeviceIdentity, encode_root_key, read_group_root_key, read_root_key};
@@ -31,9 +28,11 @@ pub(crate) use self::json_record::{
 pub(crate) use self::record::Record;
 #[cfg(test)]
 pub(crate) use self::record::fuzz_record;
-pub(crate) use self::restore::detect_restore;
+pub(crate) use self::restore::{
+    ChangeTime, CommitCounter, DatabaseGeneration, RestoreGeneration, RestoreReport, TokenMarker, detect_restore,
+    get_change_time, record_origin,
+};
 pub(crate) use self::store_volume::{check_store_volume, record_store_volume};
-pub(crate) use self::token_marker::{ChangeTime, TokenMarker};
 pub use self::volume::{ExpectedVolume, VolumeIdentity};
 pub(crate) use self::volume::{
     VOLUME_POLL_INTERVAL, check_inner_volumes, check_same_volume, check_volume, is_data_volume,
@@ -89,21 +88,6 @@ impl DataDirectory {
 
     pub(crate) fn contacts_path(&self) -> PathBuf {
         self.0.join("contacts")
-    }
-
-    /// The identity file is never written again, and no program can set a ctime, so a restored one has another ctime.
-    pub(crate) fn read_identity_change_time(&self) -> Result<(i64, i64), NodeError> {
-        let path = self.identity_path();
-        let metadata = path.metadata().map_err(describe_io_error("inspect", &path))?;
-        Ok((metadata.ctime(), metadata.ctime_nsec()))
-    }
-
-    /// Durably gives the identity file a new ctime, as a restore of that file would.
-    pub(crate) fn update_identity_change_time(&self) -> Result<(), NodeError> {
-        let path = self.identity_path();
-        File::open(&path)
-            .and_then(|file| file.set_modified(SystemTime::now()).and_then(|()| file.sync_all()))
-            .map_err(describe_io_error("update the times of", &path))
     }
 
     pub(crate) fn commit_count_path(&self) -> PathBuf {

@@ -10,6 +10,7 @@ use reelswarm_store::PieceStore;
 use reelswarm_sys::find_device_root;
 use serde::{Deserialize, Serialize};
 
+use super::RestoreGeneration;
 use super::record::Record;
 use super::volume::VolumeIdentity;
 use crate::data_directory::{DataDirectory, describe_io_error, read_optional_file, replace_private_file};
@@ -32,7 +33,7 @@ struct IdentifiedVolume {
     volume: StoreVolume,
     volume_id: Option<u64>,
     created_at: Option<SystemTime>,
-    identity_change_time: (i64, i64),
+    generation: RestoreGeneration,
 }
 
 impl Record for IdentifiedVolume {
@@ -45,7 +46,7 @@ impl IdentifiedVolume {
             [&volume.store_path, &volume.mount_point].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         let VolumeIdentity { volume_id, created_at, .. } =
             VolumeIdentity::read(store_path, mount_point).map_err(describe_io_error("inspect", store_path))?;
-        Ok(Self { volume, volume_id, created_at, identity_change_time: directory.read_identity_change_time()? })
+        Ok(Self { volume, volume_id, created_at, generation: RestoreGeneration::read(directory)? })
     }
 
     fn load_record(directory: &DataDirectory) -> Result<Option<Self>, NodeError> {
@@ -54,7 +55,7 @@ impl IdentifiedVolume {
 
     /// Whether this is provably the `expected` volume, or the data directory was restored, which may be on new hardware.
     fn may_get_empty_store(&self, expected: &Self) -> bool {
-        self.identity_change_time != expected.identity_change_time
+        self.generation != expected.generation
             || (self == expected && (self.volume_id.is_some() || self.created_at.is_some()))
     }
 }

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::data_directory::{DataDirectory, replace_private_file};
+use crate::data_directory::{DataDirectory, RestoreGeneration, replace_private_file};
 
 /// No device has that many events, and the IDs stay below 2^53 for JSON readers.
 const IDS_PER_MILLISECOND: u64 = 100;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct IdGaps {
-    /// The ctime of the identity file at the previous start. No copy preserves it.
-    change_time: Option<(i64, i64)>,
+    /// That of the previous start.
+    #[serde(rename = "change_time")]
+    generation: Option<RestoreGeneration>,
     /// The last ID before each gap and the last one in it, in ascending order.
     gaps: Vec<(u64, u64)>,
 }
@@ -21,13 +22,19 @@ pub(super) struct IdGaps {
 impl IdGaps {
     /// After a restore, adds a gap from `last_id` to an ID that `unix_time` gives, whose length is a multiple of
     /// `ring_length`. Blocks. If the write fails, the next start detects the restore again.
-    pub fn load(directory: &DataDirectory, last_id: u64, ring_length: u64, unix_time: Duration) -> Self {
+    pub fn load(
+        directory: &DataDirectory,
+        generation: RestoreGeneration,
+        last_id: u64,
+        ring_length: u64,
+        unix_time: Duration,
+    ) -> Self {
         let path = directory.path().join("event-id-gaps");
         let mut record: Self =
             fs::read(&path).ok().and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default();
-        let Ok(change_time) = directory.read_identity_change_time() else { return record };
-        match record.change_time.replace(change_time) {
-            Some(previous_time) if previous_time == change_time => return record,
+
+        match record.generation.replace(generation) {
+            Some(previous) if previous == generation => return record,
             Some(_) => {
                 let (last_id, clock_id) =
                     (last_id.max(record.get_last_id()), unix_time.as_millis() as u64 * IDS_PER_MILLISECOND);

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use super::id_gaps::IdGaps;
 use super::{EventKind, EventPage, FileEvent};
 use crate::blocking::run_blocking;
-use crate::data_directory::{DataDirectory, describe_io_error, replace_private_file};
+use crate::data_directory::{DataDirectory, RestoreGeneration, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
 use crate::wall_clock::{get_unix_seconds, get_unix_time};
@@ -50,14 +50,14 @@ pub(crate) struct EventLog {
 
 impl EventLog {
     /// An event that cannot be decoded counts as missed.
-    pub fn load(local_records: &[LocalRecord], directory: &DataDirectory) -> Self {
+    pub fn load(local_records: &[LocalRecord], directory: &DataDirectory, generation: RestoreGeneration) -> Self {
         let records = local_records.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
         let mut events: Vec<FileEvent> = records.filter_map(|(_, value)| serde_json::from_slice(value).ok()).collect();
         events.sort_unstable_by_key(|event| event.event_id);
         let reservation_path = directory.path().join("event-id");
         let reserved_id = fs::read_to_string(&reservation_path).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
         let last_id = events.last().map_or(reserved_id, |event| event.event_id);
-        let gaps = IdGaps::load(directory, last_id, MAX_EVENT_COUNT, get_unix_time());
+        let gaps = IdGaps::load(directory, generation, last_id, MAX_EVENT_COUNT, get_unix_time());
         let durable_id = last_id.max(gaps.get_last_id());
         let state = watch::Sender::new(State { events: events.into(), durable_id });
         Self { state, reservation_path, reserved_id: reserved_id.into(), gaps }
@@ -141,11 +141,16 @@ mod tests {
 
     use super::*;
 
+    fn load_log(records: &[LocalRecord], directory: &DataDirectory) -> EventLog {
+        EventLog::load(records, directory, RestoreGeneration::read(directory).unwrap())
+    }
+
     #[test]
     fn only_written_events_are_visible_and_their_storage_is_bounded() {
         let root = tempfile::tempdir().unwrap();
         let directory = DataDirectory::new(root.path());
-        let (log, mut records) = (EventLog::load(&[], &directory), BTreeMap::new());
+        fs::write(directory.identity_path(), "").unwrap();
+        let (log, mut records) = (load_log(&[], &directory), BTreeMap::new());
         for previous_id in 0..MAX_EVENT_COUNT + 5 {
             log.append_event(EventKind::Saved, FileId::from_bytes([1; FileId::LENGTH]), None, None, None);
             assert!(log.read_page(Some(previous_id)).unwrap().events.is_empty());
@@ -153,7 +158,7 @@ mod tests {
             records.extend(batch.local_records.into_iter().map(|(key, value)| (key, value.unwrap())));
             log.confirm_write(last_id);
         }
-        for log in [log, EventLog::load(&Vec::from_iter(records), &directory)] {
+        for log in [log, load_log(&Vec::from_iter(records), &directory)] {
             let page = log.read_page(Some(2)).unwrap();
             assert_eq!((page.missed_count, page.events[0].event_id, page.last_event_id), (3, 6, MAX_EVENT_COUNT + 5));
         }
@@ -170,18 +175,18 @@ mod tests {
             log.confirm_write(last_id);
             Vec::from_iter(batch.local_records.into_iter().map(|(key, value)| (key, value.unwrap())))
         };
-        let backup = write_event(&EventLog::load(&[], &directory));
-        let log = EventLog::load(&backup, &directory);
+        let backup = write_event(&load_log(&[], &directory));
+        let log = load_log(&backup, &directory);
         write_event(&log);
         assert_eq!(log.read_page(None).unwrap().last_event_id, 2);
 
-        let change_time = directory.read_identity_change_time().unwrap();
-        while directory.read_identity_change_time().unwrap() == change_time {
+        let generation = RestoreGeneration::read(&directory).unwrap();
+        while RestoreGeneration::read(&directory).unwrap() == generation {
             fs::write(directory.identity_path(), "restored").unwrap();
         }
         // The gap outlasts a start without an event.
-        drop(EventLog::load(&backup, &directory));
-        let log = EventLog::load(&backup, &directory);
+        drop(load_log(&backup, &directory));
+        let log = load_log(&backup, &directory);
         write_event(&log);
         for (since, event_count) in [(0, 2), (2, 1)] {
             let page = log.read_page(Some(since)).unwrap();

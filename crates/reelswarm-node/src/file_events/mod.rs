@@ -4,18 +4,18 @@
 
 mod id_gaps;
 mod log;
-mod shares;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::log::EventLog;
-pub(crate) use self::shares::{ShareMonitor, run_share_monitor};
-use crate::control::Control;
+use crate::catalog::Catalog;
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
+use crate::replica::ReplicaHandle;
 
 /// Events share one sync per this interval.
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,33 +55,31 @@ pub struct EventPage {
 }
 
 /// Records the end of a fetch. `failure` is the reason if it has failed.
-pub(crate) fn record_fetch(control: &Control, file_id: FileId, path: &LocalPath, failure: Option<String>) {
+pub(crate) fn record_fetch(
+    catalog: &Catalog,
+    events: &EventLog,
+    file_id: FileId,
+    path: &LocalPath,
+    failure: Option<String>,
+) {
     let kind = if failure.is_some() { EventKind::FetchFailed } else { EventKind::Arrived };
-    control.file_events().append_event(kind, file_id, control.get_file_name(file_id), Some(path.clone()), failure);
+    events.append_event(kind, file_id, catalog.get_file_name(file_id), Some(path.clone()), failure);
 }
 
-pub(crate) async fn run_event_writer(control: Control) {
+pub(crate) async fn run_event_writer(replica: ReplicaHandle, events: Arc<EventLog>) {
     loop {
-        control.file_events().wait_for_unwritten_event().await;
-        let result = flush_events(&control).await.inspect_err(|error| tracing::debug!(%error, "cannot write events"));
+        events.wait_for_unwritten_event().await;
+        let result =
+            flush_events(&replica, &events).await.inspect_err(|error| tracing::debug!(%error, "cannot write events"));
         tokio::time::sleep(if result.is_ok() { WRITE_INTERVAL } else { WRITE_RETRY_DELAY }).await;
     }
 }
 
-/// Writes the last audit records and events. The driver must have stopped, since its final writes cause both.
-pub(crate) async fn flush_final_records(control: &Control) {
-    control.share_monitor().poll_shares(control);
-    control.flush_audit_log().await;
-    if let Err(error) = flush_events(control).await {
-        tracing::warn!(%error, "cannot write the last events");
-    }
-}
-
-async fn flush_events(control: &Control) -> Result<(), NodeError> {
-    if let Some((batch, last_id)) = control.file_events().build_batch() {
-        control.commit_batch(batch).await?;
-        control.file_events().reserve_ids(last_id).await;
-        control.file_events().confirm_write(last_id);
+pub(crate) async fn flush_events(replica: &ReplicaHandle, events: &EventLog) -> Result<(), NodeError> {
+    if let Some((batch, last_id)) = events.build_batch() {
+        replica.commit_batch(batch).await?;
+        events.reserve_ids(last_id).await;
+        events.confirm_write(last_id);
     }
     Ok(())
 }

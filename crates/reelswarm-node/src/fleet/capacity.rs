@@ -7,10 +7,10 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_log::FileState;
 use serde::{Deserialize, Serialize};
 
-use super::NamedDevice;
-use super::health::{Backlog, StorageReport};
 use super::probes::{Outcome, Probe, ProbeTable};
-use crate::control::Control;
+use crate::catalog::NamedDevice;
+use crate::replica::ReplicaHandle;
+use crate::rpc::{Backlog, StorageReport};
 
 /// A device is nearly full when at most this percentage of its capacity for pins is available.
 const NEARLY_FULL_PERCENT: u128 = 20;
@@ -112,11 +112,11 @@ fn get_usage(probe: &Probe, is_storage: bool) -> Option<Usage> {
 }
 
 /// `probes` has only current devices.
-pub(crate) async fn compute_capacity(control: &Control, probes: &ProbeTable) -> Capacity {
+pub(crate) async fn compute_capacity(replica: &ReplicaHandle, probes: &ProbeTable) -> Capacity {
     let (mut capacity, mut usages) = (Capacity::default(), HashMap::new());
     let mut has_unknown_room = false;
-    let device_ids: Vec<_> = control.read_log(|log| log.iter_current_device_ids().collect());
-    control
+    let device_ids: Vec<_> = replica.read_log(|log| log.iter_current_device_ids().collect());
+    replica
         .visit_with_log(&device_ids, |log, device_id| {
             let is_storage = log.get_device_info(device_id).is_some_and(|info| info.is_storage);
             let probe = probes.get(&device_id);
@@ -147,12 +147,12 @@ pub(crate) async fn compute_capacity(control: &Control, probes: &ProbeTable) -> 
     let largest = usages.iter().map(|(&device_id, usage)| (usage.pinned_bytes, device_id)).max();
     if let Some((1.., device_id)) = largest.filter(|_| device_ids.len() >= MIN_ABSORBING_DEVICE_COUNT) {
         usages.remove(&device_id);
-        let loss = measure_loss(control, device_id).await;
+        let loss = measure_loss(replica, device_id).await;
         let available_bytes = loss.compute_room(&usages);
         let is_sufficient =
-            loss.can_place_files(&usages, |ids| control.read_replica(|replica| replica.count_machines(ids)));
+            loss.can_place_files(&usages, |ids| replica.read_replica(|replica| replica.count_machines(ids)));
         capacity.largest_device = Some(LargestDevice {
-            device: control.read_log(|log| NamedDevice::new(log, device_id)),
+            device: replica.read_log(|log| NamedDevice::new(log, device_id)),
             replaced_bytes: loss.replaced_bytes,
             available_bytes,
             is_loss_absorbable: (is_sufficient || !has_unknown_room).then_some(is_sufficient),
@@ -166,10 +166,10 @@ fn add_count(total: &mut u64, count: u64) {
     *total = total.saturating_add(count);
 }
 
-async fn measure_loss(control: &Control, device_id: DeviceId) -> Loss {
-    let holdings = control.read_log(|log| log.list_holdings(device_id));
+async fn measure_loss(replica: &ReplicaHandle, device_id: DeviceId) -> Loss {
+    let holdings = replica.read_log(|log| log.list_holdings(device_id));
     let mut loss = Loss::default();
-    control
+    replica
         .visit_items(&holdings, |replica, (file_id, holding)| {
             let is_needed = holding.is_pinned && replica.log().get_file_state(file_id) == FileState::Live;
             let Some(file) = replica.get_file_durability(file_id).filter(|_| is_needed) else { return };

@@ -10,14 +10,12 @@ mod probes;
 mod tests;
 mod versions;
 
-use std::fmt;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::Log;
 use reelswarm_proto::version::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -25,16 +23,15 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 pub use self::capacity::{Capacity, DeviceCapacity, LargestDevice, StoreState, Usage};
-pub use self::health::Backlog;
-#[cfg(test)]
-pub(crate) use self::health::HealthReply;
-pub(crate) use self::health::{check_store, is_admin, list_admin_devices, report_health};
+pub(crate) use self::health::check_store;
 use self::probes::{PROBE_LIFETIME, ProbeTable, probe_devices};
 pub use self::versions::OutdatedDevice;
-use crate::control::Control;
-use crate::removal::{ErasureChecker, RemovedDevice, collect_inventories, join_names};
-use crate::replica::NodeState;
-use crate::text::abbreviate_id;
+use crate::catalog::NamedDevice;
+use crate::copies::Copies;
+use crate::removal::{ErasureChecker, Inventories, RemovedDevice};
+use crate::replica::{NodeState, ReplicaHandle};
+pub use crate::rpc::Backlog;
+use crate::rpc::{QueryHealth, RpcClient, RpcRouter};
 use crate::transport::Transport;
 
 /// The wire version of release 0.1.0, which gets no link.
@@ -61,38 +58,14 @@ pub struct FleetStatus {
     pub removed_devices: Vec<RemovedDevice>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct NamedDevice {
-    pub member: String,
-    pub site: String,
-    pub device_id: DeviceId,
-}
-
-impl NamedDevice {
-    pub(crate) fn new(log: &Log, device_id: DeviceId) -> Self {
-        let member = log.get_device(device_id).map(|device| device.member_name.to_owned()).unwrap_or_default();
-        let site = log.get_last_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
-        Self { member, site, device_id }
-    }
-}
-
-impl fmt::Display for NamedDevice {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?} ({})", self.member, abbreviate_id(self.device_id))
-    }
-}
-
-/// Names the first few of `devices`, and counts the others.
-pub fn name_devices<'a>(devices: impl ExactSizeIterator<Item = &'a NamedDevice>) -> String {
-    let device_count = devices.len();
-    join_names(devices.map(NamedDevice::to_string), device_count)
-}
-
 #[derive(Clone)]
 pub(crate) struct Fleet(Arc<Shared>);
 
 struct Shared {
-    control: Control,
+    replica: ReplicaHandle,
+    rpc: RpcClient,
+    copies: Copies,
+    inventories: Inventories,
     transport: Transport,
     probes: Mutex<ProbeTable>,
     /// Held while a status is computed, so that none replaces a later one.
@@ -105,10 +78,32 @@ struct Shared {
 }
 
 impl Fleet {
-    pub fn new(control: Control, transport: Transport) -> Self {
-        let (probes, publication_lock, erasure, refresh) = Default::default();
+    pub fn new(
+        rpc: RpcClient,
+        transport: Transport,
+        copies: Copies,
+        inventories: Inventories,
+        erasure: ErasureChecker,
+    ) -> Self {
+        let replica = rpc.replica().clone();
+        let (probes, publication_lock, refresh) = Default::default();
         let status = watch::Sender::new((Instant::now(), Arc::default()));
-        Self(Arc::new(Shared { control, transport, probes, publication_lock, erasure, refresh, status }))
+        Self(Arc::new(Shared {
+            replica,
+            rpc,
+            copies,
+            inventories,
+            transport,
+            probes,
+            publication_lock,
+            erasure,
+            refresh,
+            status,
+        }))
+    }
+
+    pub fn add_handlers(&self, router: &mut RpcRouter) {
+        router.add_handler(self, async |fleet, peer, _: QueryHealth| Ok(health::report_health(&fleet, peer).await));
     }
 
     /// Returns the latest status at once, and renews an old one in the background. It omits the removed devices.
@@ -127,27 +122,27 @@ impl Fleet {
 
     /// Asks every device if this is an admin's, which takes 26 s at most in a group of 2,000.
     pub async fn survey_devices(&self) -> Arc<FleetStatus> {
-        let device_ids = if self.is_admin() { self.0.control.list_current_devices() } else { self.select_devices() };
+        let device_ids = if self.is_admin() { self.0.replica.list_current_devices() } else { self.select_devices() };
         let ((), removed_devices) = tokio::join!(probe_devices(self, device_ids), self.list_removed_devices(None));
         let mut status = FleetStatus { removed_devices, ..FleetStatus::clone(&*self.publish_status().await) };
         if self.is_admin() {
-            let Shared { control, transport, .. } = &*self.0;
+            let Shared { replica, transport, .. } = &*self.0;
             status.unknown_version_devices =
-                control.read_log(|log| versions::list_unknown_devices(log, transport, control.device_id()));
+                replica.read_log(|log| versions::list_unknown_devices(log, transport, replica.device_id()));
         }
         Arc::new(status)
     }
 
     async fn list_removed_devices(&self, max_wait: Option<Duration>) -> Vec<RemovedDevice> {
-        if !self.is_admin() || self.0.control.get_state() != NodeState::Ready {
+        if !self.is_admin() || self.0.replica.get_state() != NodeState::Ready {
             return Vec::new();
         }
-        self.0.erasure.list_devices(&self.0.control, max_wait).await
+        self.0.erasure.list_devices(max_wait).await
     }
 
     /// Asks the removed devices what they store.
     pub async fn collect_inventories(&self) {
-        collect_inventories(&self.0.control, INVENTORY_TIMEOUT).await;
+        self.0.inventories.collect_inventories(INVENTORY_TIMEOUT).await;
     }
 
     /// Returns the current devices that cannot receive an entry, because they have not been upgraded from release
@@ -159,19 +154,19 @@ impl Fleet {
     }
 
     fn is_admin(&self) -> bool {
-        health::is_admin(&self.0.control, self.0.control.device_id())
+        self.0.replica.is_admin(self.0.replica.device_id())
     }
 
     pub fn list_outdated_devices(&self) -> Vec<OutdatedDevice> {
-        let Shared { control, transport, .. } = &*self.0;
-        control.read_log(|log| versions::list_outdated_devices(log, transport, control.device_id()))
+        let Shared { replica, transport, .. } = &*self.0;
+        replica.read_log(|log| versions::list_outdated_devices(log, transport, replica.device_id()))
     }
 
     /// Returns the start time of the latest refresh. A syncing device starts none, because its log is incomplete.
     fn start_refresh(&self, max_age: Duration) -> Option<Instant> {
         let mut refresh = self.0.refresh.lock();
         let is_due = refresh.as_ref().is_none_or(|(time, task)| task.is_finished() && time.elapsed() >= max_age);
-        if is_due && self.0.control.get_state() != NodeState::Syncing {
+        if is_due && self.0.replica.get_state() != NodeState::Syncing {
             *refresh = Some((Instant::now(), tokio::spawn(self.clone().run_refresh())));
         }
         refresh.as_ref().map(|(start_time, _)| *start_time)
@@ -188,9 +183,9 @@ impl Fleet {
     /// Selects the devices whose last answer is the oldest: any of them for an admin, and otherwise outdated ones.
     /// An admin always asks the storage devices.
     fn select_devices(&self) -> Vec<DeviceId> {
-        let (Shared { control, transport, .. }, is_admin) = (&*self.0, self.is_admin());
-        let own_id = control.device_id();
-        control.read_log(|log| {
+        let (Shared { replica, transport, .. }, is_admin) = (&*self.0, self.is_admin());
+        let own_id = replica.device_id();
+        replica.read_log(|log| {
             let probes = self.0.probes.lock();
             let is_required =
                 |&id: &DeviceId| id == own_id || log.get_device_info(id).is_some_and(|info| info.is_storage);
@@ -208,12 +203,12 @@ impl Fleet {
     }
 
     async fn publish_status(&self) -> Arc<FleetStatus> {
-        let (control, _guard) = (&self.0.control, self.0.publication_lock.lock().await);
+        let (replica, _guard) = (&self.0.replica, self.0.publication_lock.lock().await);
         let mut status = FleetStatus { outdated_devices: self.list_outdated_devices(), ..FleetStatus::default() };
         // To an isolated device, every other one seems to have failed.
-        if self.is_admin() && control.get_state() == NodeState::Ready {
+        if self.is_admin() && replica.get_state() == NodeState::Ready {
             let probes = self.copy_current_probes();
-            status.capacity = Some(capacity::compute_capacity(control, &probes).await);
+            status.capacity = Some(capacity::compute_capacity(replica, &probes).await);
         }
         let status = Arc::new(status);
         self.0.status.send_replace((Instant::now(), status.clone()));
@@ -221,7 +216,7 @@ impl Fleet {
     }
 
     fn copy_current_probes(&self) -> ProbeTable {
-        let (group, mut probes) = (self.0.control.get_group_view(), self.0.probes.lock());
+        let (group, mut probes) = (self.0.replica.get_group_view(), self.0.probes.lock());
         probes.retain(|&device_id, _| group.is_current(device_id));
         probes.clone()
     }

@@ -3,13 +3,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
 use reelswarm_crypto::DeviceId;
 use tokio::time::Instant;
 
 use super::Fleet;
-use super::health::{StorageReport, query_health};
-use crate::rpc::{Survey, run_survey};
+use super::health::query_health;
+use crate::rpc::StorageReport;
 
 /// A device without the storage role is asked again after this time.
 pub(crate) const PROBE_LIFETIME: Duration = Duration::from_secs(60);
@@ -32,22 +31,6 @@ pub(crate) struct Probe {
 
 pub(crate) type ProbeTable = HashMap<DeviceId, Probe>;
 
-struct HealthSurvey<'a>(&'a Fleet);
-
-impl Survey for HealthSurvey<'_> {
-    type Answer = ();
-
-    fn is_complete(&self) -> bool {
-        false
-    }
-
-    fn create_request(&self, device_id: DeviceId) -> Option<BoxFuture<'static, ()>> {
-        Some(Box::pin(probe_device(self.0.clone(), device_id)))
-    }
-
-    fn record_answer(&mut self, (): ()) {}
-}
-
 /// Returns once each of `device_ids` has answered or timed out.
 pub(crate) async fn probe_devices(fleet: &Fleet, device_ids: Vec<DeviceId>) {
     {
@@ -61,11 +44,12 @@ pub(crate) async fn probe_devices(fleet: &Fleet, device_ids: Vec<DeviceId>) {
             }
         }
     }
-    run_survey(&fleet.0.control, &mut HealthSurvey(fleet), device_ids).await;
+    let mut survey = fleet.0.rpc.start_survey(device_ids);
+    while survey.receive_answer(|device_id| Some(probe_device(fleet, device_id))).await.is_some() {}
 }
 
-async fn probe_device(fleet: Fleet, device_id: DeviceId) {
-    let report = query_health(&fleet.0.control, device_id).await;
+async fn probe_device(fleet: &Fleet, device_id: DeviceId) {
+    let report = query_health(fleet, device_id).await;
     report.iter().for_each(|report| fleet.0.transport.record_peer_version(device_id, report.wire_version));
     if let Some(probe) = fleet.0.probes.lock().get_mut(&device_id) {
         match report {

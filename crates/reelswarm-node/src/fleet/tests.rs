@@ -3,6 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{AgreementKey, SigningKey};
+use reelswarm_log::Log;
 use reelswarm_log::{Author, DeviceInfo, Invitation, JoinRequest, Keyring, MachineId, Role, create_group};
 use tokio::net::TcpListener;
 

@@ -5,7 +5,8 @@ use reelswarm_log::Log;
 use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
 
-use super::{FIRST_WIRE_VERSION, NamedDevice};
+use super::FIRST_WIRE_VERSION;
+use crate::catalog::NamedDevice;
 use crate::transport::Transport;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,15 +14,15 @@ use reelswarm_store::{Source, StreamReader, set_modified_time, sync_parent_direc
 use tokio_util::sync::CancellationToken;
 
 use super::{Job, get_output_directory};
-use crate::audit::AuditAction;
+use crate::audit::{AuditAction, AuditLog};
 use crate::blocking::run_blocking;
-use crate::catalog::{FileLookup, explain_error};
-use crate::control::Control;
+use crate::catalog::{Catalog, FileLookup, explain_error};
+use crate::copies::Outputs;
 use crate::data_directory::{ExpectedVolume, VOLUME_POLL_INTERVAL, check_same_volume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
-use crate::file_events::record_fetch;
+use crate::file_events::{EventLog, record_fetch};
 use crate::local_path::LocalPath;
-use crate::replica::{FileAvailability, Freshness};
+use crate::replica::{FileAvailability, Freshness, ReplicaHandle};
 use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
@@ -81,8 +81,13 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
 
 pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
 
+#[derive(Clone)]
 pub(crate) struct SwarmFetcher {
-    pub(crate) control: Control,
+    pub(crate) replica: ReplicaHandle,
+    pub(crate) catalog: Catalog,
+    pub(crate) outputs: Outputs,
+    pub(crate) audit_log: Arc<AuditLog>,
+    pub(crate) file_events: Arc<EventLog>,
     pub(crate) transfers: Transfers,
 }
 
@@ -111,12 +116,12 @@ impl Fetcher for SwarmFetcher {
     async fn publish_output(&self, file_id: FileId, path: &Path, output: PreparedOutput) -> FetchResult {
         let outcome = output.publish().await?;
         tracing::info!(%file_id, size_bytes = outcome.size_bytes, "fetched a file");
-        self.control.audit_log().record_action(AuditAction::Fetch, Some(file_id), path.display().to_string());
+        self.audit_log.record_action(AuditAction::Fetch, Some(file_id), path.display().to_string());
         Ok(outcome)
     }
 
     async fn wait_for_expected_content(&self, file_id: FileId) -> FetchResult {
-        let content = self.control.wait_until(|| get_expected_content(&self.control, file_id).transpose());
+        let content = self.replica.wait_until(|| get_expected_content(&self.catalog, file_id).transpose());
         self.transfers.run_until_withdrawn(file_id, content).await
     }
 
@@ -127,24 +132,24 @@ impl Fetcher for SwarmFetcher {
 
     async fn may_have_fetched(&self, file_id: FileId) -> bool {
         // Power loss can discard the entry, but the record of an output is synced before its publication.
-        let outputs = self.control.outputs().clone();
-        !matches!(get_expected_content(&self.control, file_id), Ok(None))
+        let outputs = self.outputs.store().clone();
+        !matches!(get_expected_content(&self.catalog, file_id), Ok(None))
             || tokio::task::spawn_blocking(move || outputs.has_record(file_id)).await.unwrap_or(true)
     }
 
     fn open_recorded_stream(&self, file_id: FileId, path: &Path) -> Option<StreamReader> {
-        self.control.outputs().open_recorded_stream(file_id, &self.control.unwrap_file_key(file_id).ok()??, path)
+        self.outputs.store().open_recorded_stream(file_id, &self.catalog.unwrap_file_key(file_id).ok()??, path)
     }
 
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
         let Some(progress) = self.transfers.get_progress(file_id) else { return Some(0) };
         let is_downloaded = progress.completed_bytes == progress.size_bytes
-            && matches!(self.control.get_file(file_id), FileLookup::Shared(_));
+            && matches!(self.catalog.get_file(file_id), FileLookup::Shared(_));
         (!is_downloaded).then_some(progress.completed_bytes)
     }
 
     fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
-        let holders = self.control.read_replica(|replica| FileAvailability::new(replica, file_id)).holders;
+        let holders = self.replica.read_replica(|replica| FileAvailability::new(replica, file_id)).holders;
         holders.into_iter().map(|(device_id, _)| device_id).collect()
     }
 
@@ -157,29 +162,29 @@ impl Fetcher for SwarmFetcher {
     }
 
     fn describe_error(&self, error: &NodeError) -> String {
-        explain_error(&self.control, error.clone()).message
+        explain_error(&self.catalog, error.clone()).message
     }
 
     fn report_outcome(&self, job: &Job) {
-        record_fetch(&self.control, job.file_id, &job.path, job.reason.clone());
+        record_fetch(&self.catalog, &self.file_events, job.file_id, &job.path, job.reason.clone());
     }
 
     fn is_retracted(&self, file_id: FileId) -> bool {
-        matches!(self.control.get_file(file_id), FileLookup::Withdrawn)
+        matches!(self.catalog.get_file(file_id), FileLookup::Withdrawn)
     }
 }
 
 /// Returns `None` until the share's entry and its key epochs arrive, and an error if this device cannot fetch the file.
-pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result<Option<FetchOutcome>, NodeError> {
+pub(crate) fn get_expected_content(catalog: &Catalog, file_id: FileId) -> Result<Option<FetchOutcome>, NodeError> {
     let reject_file = |state| Err(NodeError::new(ErrorKind::UnknownFile, format!("file {file_id} is {state}")));
-    let file = match control.get_file(file_id) {
+    let file = match catalog.get_file(file_id) {
         FileLookup::Unknown | FileLookup::Interrupted => return Ok(None),
         FileLookup::Withdrawn => return reject_file("retracted or voided; ask its sharer to share it again"),
         FileLookup::Conflicted => return reject_file("conflicted; ask its sharer to share it again"),
         FileLookup::Offered(file) | FileLookup::Shared(file) => file,
     };
     let Some((_, sealed_digest)) = &file.manifest else { return Ok(None) };
-    let Some(file_key) = control.unwrap_file_key(file_id)? else { return Ok(None) };
+    let Some(file_key) = catalog.unwrap_file_key(file_id)? else { return Ok(None) };
     let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
     Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest, warnings: Vec::new(), media_fingerprint: None }))
 }

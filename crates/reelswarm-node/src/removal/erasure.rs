@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared, join_all};
+use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Log, MIN_COPY_COUNT};
@@ -13,13 +13,19 @@ use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use super::inventory::{Inventory, InventoryItem};
-use crate::control::Control;
-use crate::fleet::NamedDevice;
+use super::Inventories;
+use super::inventory::Inventory;
+use crate::catalog::NamedDevice;
+use crate::copies::Copies;
+use crate::replica::ReplicaHandle;
+use crate::retention::Witnesses;
+use crate::rpc::InventoryItem;
 
 /// `status` reuses a survey for this multiple of its duration, so that it can show the result of a slow one.
 const REUSE_FACTOR: u32 = 4;
 const MAX_REUSE_TIME: Duration = Duration::from_secs(60);
+/// Half of the time for which `status` waits for a survey.
+const INVENTORY_WAIT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemovedDevice {
@@ -42,47 +48,63 @@ struct SurveyResult {
 
 impl SurveyResult {
     /// A holder that was removed after its confirmation would otherwise count toward its own erasure.
-    fn has_current_holders(&self, control: &Control) -> bool {
-        control.read_log(|log| self.holders.iter().all(|&holder| log.is_current(holder)))
+    fn has_current_holders(&self, replica: &ReplicaHandle) -> bool {
+        replica.read_log(|log| self.holders.iter().all(|&holder| log.is_current(holder)))
     }
 }
 
 type SharedSurvey = Shared<BoxFuture<'static, Option<Arc<SurveyResult>>>>;
 
 /// Has the latest survey, which continues if its client stops waiting.
+#[derive(Clone)]
+pub(crate) struct ErasureChecker {
+    replica: ReplicaHandle,
+    copies: Copies,
+    inventories: Inventories,
+    witnesses: Witnesses,
+    state: Arc<State>,
+}
+
 #[derive(Default)]
-pub(crate) struct ErasureChecker(Mutex<Option<SharedSurvey>>);
+struct State {
+    latest_survey: Mutex<Option<SharedSurvey>>,
+}
 
 impl ErasureChecker {
+    pub(crate) fn new(replica: ReplicaHandle, copies: Copies, inventories: Inventories, witnesses: Witnesses) -> Self {
+        Self { replica, copies, inventories, witnesses, state: Arc::default() }
+    }
+
     /// The log must be up to date. A survey that takes longer than `max_wait` confirms nothing yet. Without `max_wait`, it
     /// waits for a new one. The result is sorted by member.
-    pub async fn list_devices(&self, control: &Control, max_wait: Option<Duration>) -> Vec<RemovedDevice> {
+    pub async fn list_devices(&self, max_wait: Option<Duration>) -> Vec<RemovedDevice> {
         let survey = {
-            let mut latest = self.0.lock();
+            let mut latest = self.state.latest_survey.lock();
             let is_expired = |result: &Option<Arc<SurveyResult>>| {
-                result
-                    .as_ref()
-                    .is_none_or(|result| result.expiry_time <= Instant::now() || !result.has_current_holders(control))
+                result.as_ref().is_none_or(|result| {
+                    result.expiry_time <= Instant::now() || !result.has_current_holders(&self.replica)
+                })
             };
             latest.take_if(|survey| max_wait.is_none() || survey.peek().is_some_and(is_expired));
-            let start_survey = || tokio::spawn(survey_copies(control.clone())).map(Result::ok).boxed().shared();
+            let start_survey = || tokio::spawn(survey_copies(self.clone())).map(Result::ok).boxed().shared();
             latest.get_or_insert_with(start_survey).clone()
         };
         let result = timeout(max_wait.unwrap_or(Duration::MAX), tokio::spawn(survey)).await;
         // In this order, no device is both among `removed_ids` and among the holders that count.
-        let removed_ids = list_removed_devices(control);
-        let result = result.ok().and_then(|result| result.ok()?).filter(|result| result.has_current_holders(control));
+        let removed_ids = self.inventories.list_removed_devices();
+        let result =
+            result.ok().and_then(|result| result.ok()?).filter(|result| result.has_current_holders(&self.replica));
         let mut devices = Vec::new();
         for device_id in removed_ids {
-            let colocated_ids = control.read_log(|log| list_colocated_devices(log, device_id));
+            let colocated_ids = self.replica.read_log(|log| list_colocated_devices(log, device_id));
             let confirmed_ids = result.as_ref().and_then(|result| result.confirmed_ids.get(&colocated_ids));
             let is_confirmed = |file_id: &FileId| confirmed_ids.is_some_and(|ids| ids.contains(file_id));
-            let has_reported = control.has_final_inventory(device_id);
-            let files = list_needed_files(control, device_id).await;
+            let has_reported = self.inventories.has_final_inventory(device_id);
+            let files = list_needed_files(self, device_id).await;
             let dependent_file_count =
                 files.iter().filter(|(id, is_confirmable)| !(*is_confirmable && is_confirmed(id))).count();
             devices.push(RemovedDevice {
-                device: control.read_log(|log| NamedDevice::new(log, device_id)),
+                device: self.replica.read_log(|log| NamedDevice::new(log, device_id)),
                 is_safe_to_erase: has_reported && dependent_file_count == 0,
                 has_reported,
                 dependent_file_count,
@@ -91,13 +113,6 @@ impl ErasureChecker {
         devices.sort_by(|left, right| left.device.cmp(&right.device));
         devices
     }
-}
-
-fn list_removed_devices(control: &Control) -> Vec<DeviceId> {
-    control.read_log(|log| {
-        control.0.removals.inventories.lock().retain(|&device_id, _| log.has_valid_removal(device_id));
-        log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| log.has_valid_removal(*id)).collect()
-    })
 }
 
 /// Returns the current devices on the machine of `device_id`, which are erased with it. If the whole group runs on that
@@ -110,29 +125,19 @@ fn list_colocated_devices(log: &Log, device_id: DeviceId) -> BTreeSet<DeviceId> 
     if other_ids.is_empty() { BTreeSet::new() } else { colocated_ids }
 }
 
-/// Asks the removed devices that have not reported. Those that take longer than `max_wait` report in the background.
-pub(crate) async fn collect_inventories(control: &Control, max_wait: Duration) {
-    let device_ids = list_removed_devices(control).into_iter().filter(|id| !control.has_final_inventory(*id));
-    let tasks = Vec::from_iter(device_ids.map(|device_id| {
-        let control = control.clone();
-        tokio::spawn(async move { control.collect_final_inventory(device_id).await })
-    }));
-    drop(timeout(max_wait, join_all(tasks)).await);
-}
-
-async fn survey_copies(control: Control) -> Arc<SurveyResult> {
-    collect_inventories(&control, crate::fleet::INTERIM_DELAY / 2).await;
+async fn survey_copies(checker: ErasureChecker) -> Arc<SurveyResult> {
+    checker.inventories.collect_inventories(INVENTORY_WAIT).await;
     let (start_time, mut confirmed_ids) = (Instant::now(), BTreeMap::<_, BTreeSet<_>>::new());
-    for device_id in list_removed_devices(&control) {
-        let files = list_needed_files(&control, device_id).await.into_iter();
-        let colocated_ids = control.read_log(|log| list_colocated_devices(log, device_id));
+    for device_id in checker.inventories.list_removed_devices() {
+        let files = list_needed_files(&checker, device_id).await.into_iter();
+        let colocated_ids = checker.replica.read_log(|log| list_colocated_devices(log, device_id));
         let file_ids = confirmed_ids.entry(colocated_ids).or_default();
         file_ids.extend(files.filter_map(|(file_id, is_confirmable)| is_confirmable.then_some(file_id)));
     }
     let mut holders = BTreeSet::new();
     for (colocated_ids, file_ids) in &mut confirmed_ids {
         let survey =
-            control.survey_copies(Vec::from_iter(file_ids.clone()), colocated_ids, MIN_COPY_COUNT.into()).await;
+            checker.copies.survey_copies(Vec::from_iter(file_ids.clone()), colocated_ids, MIN_COPY_COUNT.into()).await;
         survey.unconfirmed_ids.iter().for_each(|file_id| _ = file_ids.remove(file_id));
         holders.extend(survey.holders);
     }
@@ -141,8 +146,8 @@ async fn survey_copies(control: Control) -> Arc<SurveyResult> {
 }
 
 /// Returns the files of `device_id` that the group has to keep, each with whether confirmations would suffice.
-async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileId, bool)> {
-    let mut items = control.read_log(|log| {
+async fn list_needed_files(checker: &ErasureChecker, device_id: DeviceId) -> Vec<(FileId, bool)> {
+    let mut items = checker.replica.read_log(|log| {
         let held_ids = log.list_last_holdings(device_id).into_iter().map(|(file_id, _)| file_id);
         // A `Share` can arrive without the holdings of its sharer.
         let file_ids = held_ids.chain(log.list_device_files(device_id));
@@ -150,12 +155,13 @@ async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileI
         BTreeMap::from_iter(file_ids.map(|file_id| (file_id, create_item(file_id))))
     });
     let mut expired_ids = BTreeSet::new();
-    if let Some(inventory) = control.get_final_inventory(device_id) {
+    if let Some(inventory) = checker.inventories.get_final_inventory(device_id) {
         items.extend(inventory.iter_items().map(|item| (item.file_id, item)));
-        expired_ids = list_expired_pins(control, &inventory).await;
+        expired_ids = list_expired_pins(checker, &inventory).await;
     }
     let mut files = Vec::new();
-    control
+    checker
+        .replica
         .visit_items(&Vec::from_iter(items.into_values()), |replica, item| {
             let is_in_grace_period = !expired_ids.contains(&item.file_id);
             files.extend(
@@ -169,10 +175,11 @@ async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileI
 
 /// Returns the pins that `inventory` reports as live, and whose grace periods have ended. A removed device receives no
 /// retraction.
-async fn list_expired_pins(control: &Control, inventory: &Inventory) -> BTreeSet<FileId> {
+async fn list_expired_pins(checker: &ErasureChecker, inventory: &Inventory) -> BTreeSet<FileId> {
     let pins = inventory.iter_items().filter(|item| item.is_pinned && item.remaining_grace_seconds.is_none());
     let (pinned_ids, mut retracted_ids) = (Vec::from_iter(pins.map(|item| item.file_id)), BTreeSet::new());
-    control
+    checker
+        .replica
         .visit_with_log(&pinned_ids, |log, file_id| {
             retracted_ids.extend((log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
         })
@@ -181,10 +188,10 @@ async fn list_expired_pins(control: &Control, inventory: &Inventory) -> BTreeSet
         return retracted_ids;
     }
     // If the audit record cannot be read, any of the retractions may be recent.
-    let Ok(recent_ids) = control.list_recent_retractions().await else { return BTreeSet::new() };
+    let Ok(recent_ids) = checker.witnesses.list_recent_retractions().await else { return BTreeSet::new() };
     let mut expired_ids = BTreeSet::new();
     for file_id in &retracted_ids - &recent_ids {
-        if !inventory.has_undated_retraction(control, file_id).await {
+        if !inventory.has_undated_retraction(&checker.inventories, file_id).await {
             expired_ids.insert(file_id);
         }
     }

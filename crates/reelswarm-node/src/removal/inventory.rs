@@ -4,56 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
-use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::audit::AuditAction;
-use crate::control::Control;
-use crate::data_directory::{EntryList, Record};
+use crate::audit::{AuditAction, AuditLog, AuditRecord};
+use crate::data_directory::EntryList;
 use crate::error::NodeError;
-use crate::fleet::{is_admin, list_admin_devices};
-use crate::rpc::GuestMessage;
+use crate::replica::ReplicaHandle;
+use crate::rpc::{InventoryItem, InventoryPage, QueryInventory, ReportInventory, RpcClient, RpcRouter};
 
 /// Fits into a guest request.
 const PAGE_ITEM_COUNT: usize = 2000;
 /// Four times the files of the largest supported group. It bounds the memory that a removed device can take.
 const MAX_ITEM_COUNT: usize = 200_000;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(6);
 /// An admin's device forgets the inventories when it restarts. The pause between reports doubles between these values.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(15);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct InventoryItem {
-    pub file_id: FileId,
-    pub is_pinned: bool,
-    /// Present if the device knows that the file is retracted.
-    pub remaining_grace_seconds: Option<u64>,
-}
-
-/// The items whose IDs follow `previous_id`, in ascending order.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct InventoryPage {
-    previous_id: Option<FileId>,
-    items: Vec<InventoryItem>,
-    is_last: bool,
-    is_removed: bool,
-}
-
-pub(crate) type InventoryReply = Result<InventoryPage, NodeError>;
-
-impl Record for InventoryReply {
-    const TYPE_NAME: &'static str = "inventory-reply";
-}
-
-/// Whether the receiver of a page needs further ones.
-pub(crate) type ReportReply = Result<bool, NodeError>;
-
-impl Record for ReportReply {
-    const TYPE_NAME: &'static str = "inventory-report-reply";
-}
 
 #[derive(Clone)]
 pub(crate) struct Inventory {
@@ -65,9 +33,6 @@ pub(crate) struct Inventory {
     /// The items whose retractions the audit record had when it was first needed.
     dated_ids: Arc<OnceCell<BTreeSet<FileId>>>,
 }
-
-/// The final inventories of removed devices.
-pub(crate) type InventoryTable = BTreeMap<DeviceId, Inventory>;
 
 impl Inventory {
     fn new() -> Self {
@@ -96,31 +61,72 @@ impl Inventory {
 
     /// Whether the retraction of `file_id` may be in its grace period although the audit record lacks it, as it does for a
     /// file that this device never listed. Such a retraction counts for one grace period after the report.
-    pub async fn has_undated_retraction(&self, control: &Control, file_id: FileId) -> bool {
-        let grace_period = control.read_replica(|replica| replica.grace_period());
+    pub async fn has_undated_retraction(&self, inventories: &Inventories, file_id: FileId) -> bool {
+        let grace_period = inventories.replica.read_replica(|replica| replica.grace_period());
         if self.time.elapsed() >= grace_period {
             return false;
         }
-        let dated_ids = self.dated_ids.get_or_try_init(|| self.list_dated_retractions(control)).await;
+        let dated_ids = self.dated_ids.get_or_try_init(|| self.list_dated_retractions(&inventories.audit_log)).await;
         !dated_ids.is_ok_and(|dated_ids| dated_ids.contains(&file_id))
     }
 
-    async fn list_dated_retractions(&self, control: &Control) -> Result<BTreeSet<FileId>, NodeError> {
+    async fn list_dated_retractions(&self, audit_log: &Arc<AuditLog>) -> Result<BTreeSet<FileId>, NodeError> {
         let file_ids = BTreeSet::from_iter(self.items.iter().map(|item| item.file_id));
-        let (mut dated_ids, mut next_cursor) = (BTreeSet::new(), Some(0));
-        while let Some(cursor) = next_cursor {
-            let records;
-            (records, next_cursor) = control.read_audit_page(cursor).await?;
-            let retractions = records.iter().filter(|record| record.action == AuditAction::Retract);
-            dated_ids.extend(retractions.filter_map(|record| record.file_id).filter(|id| file_ids.contains(id)));
-        }
+        let mut dated_ids = BTreeSet::new();
+        let add_record = |record: AuditRecord| {
+            dated_ids.extend(record.file_id.filter(|id| record.action == AuditAction::Retract && file_ids.contains(id)))
+        };
+        audit_log.visit_records(add_record).await?;
         Ok(dated_ids)
     }
 }
 
-impl Control {
+/// Exchanges inventories, and keeps the final ones of removed devices.
+#[derive(Clone)]
+pub(crate) struct Inventories {
+    replica: ReplicaHandle,
+    rpc: RpcClient,
+    audit_log: Arc<AuditLog>,
+    state: Arc<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Locked after the replica.
+    final_inventories: Mutex<BTreeMap<DeviceId, Inventory>>,
+}
+
+impl Inventories {
+    pub(crate) fn new(rpc: RpcClient, audit_log: Arc<AuditLog>) -> Self {
+        Self { replica: rpc.replica().clone(), rpc, audit_log, state: Arc::default() }
+    }
+
+    pub(crate) fn add_handlers(&self, router: &mut RpcRouter) {
+        router.add_handler(self, async |this, _, QueryInventory { removal_proof, previous_id }| {
+            this.replica.receive_entries(removal_proof);
+            Ok(this.build_inventory_page(previous_id))
+        });
+        router.add_handler(self, async |this, peer, ReportInventory(page)| this.accept_inventory_page(peer, page));
+    }
+
+    /// Returns the devices with a valid removal, and forgets the inventories of all others.
+    pub(super) fn list_removed_devices(&self) -> Vec<DeviceId> {
+        self.replica.read_log(|log| {
+            self.state.final_inventories.lock().retain(|&device_id, _| log.has_valid_removal(device_id));
+            log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| log.has_valid_removal(*id)).collect()
+        })
+    }
+
+    /// Asks the removed devices that have not reported. Those that take longer than `max_wait` report in the background.
+    pub(crate) async fn collect_inventories(&self, max_wait: Duration) {
+        let (this, mut device_ids) = (self.clone(), self.list_removed_devices());
+        device_ids.retain(|&device_id| !self.has_final_inventory(device_id));
+        let collection = async move { this.rpc.query_devices(device_ids, |id| this.collect_final_inventory(id)).await };
+        drop(timeout(max_wait, tokio::spawn(collection)).await);
+    }
+
     fn build_inventory_page(&self, previous_id: Option<FileId>) -> InventoryPage {
-        self.read_replica(|replica| {
+        self.replica.read_replica(|replica| {
             let copies = replica.list_local_copies().into_iter().filter(|copy| Some(copy.file_id) > previous_id);
             let items =
                 copies.filter(|copy| copy.is_pinned || copy.is_complete || copy.has_output).map(|copy| InventoryItem {
@@ -140,22 +146,9 @@ impl Control {
         })
     }
 
-    pub(crate) fn answer_inventory_query(
-        &self,
-        peer: DeviceId,
-        removal_proof: EntryList,
-        previous_id: Option<FileId>,
-    ) -> InventoryReply {
-        if !is_admin(self, peer) {
-            return Err(NodeError::other("only an admin's device receives an inventory"));
-        }
-        self.receive_entries(removal_proof);
-        Ok(self.build_inventory_page(previous_id))
-    }
-
     /// Returns `None` if `device_id` does not answer, or runs an earlier build. A removed device learns of its removal.
     pub(crate) async fn query_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
-        let mut removal_proof = EntryList::from_iter(self.read_log(|log| log.list_removal_proof(device_id)));
+        let mut removal_proof = EntryList::from_iter(self.replica.read_log(|log| log.list_removal_proof(device_id)));
         if !removal_proof.fits_guest_request() {
             // A removed device also receives its removal in the reply to its own request.
             removal_proof = EntryList::default();
@@ -163,34 +156,34 @@ impl Control {
         let mut inventory = Inventory::new();
         while !inventory.is_complete {
             let (removal_proof, previous_id) = (std::mem::take(&mut removal_proof), inventory.get_last_id());
-            let message = GuestMessage::QueryInventory { removal_proof, previous_id };
-            let reply = timeout(PAGE_TIMEOUT, self.request_guest_reply::<InventoryReply>(device_id, message)).await;
-            let page = reply.ok()?.flatten().ok().filter(|page| page.is_last || page.items.len() >= PAGE_ITEM_COUNT)?;
+            let reply = self.rpc.send_request(device_id, QueryInventory { removal_proof, previous_id }).await;
+            let page = reply.ok().filter(|page| page.is_last || page.items.len() >= PAGE_ITEM_COUNT)?;
             inventory.append_page(page).ok()?;
         }
         Some(inventory)
     }
 
     pub(crate) fn has_final_inventory(&self, device_id: DeviceId) -> bool {
-        self.0.removals.inventories.lock().get(&device_id).is_some_and(|other| other.is_complete && other.is_final)
+        self.state.final_inventories.lock().get(&device_id).is_some_and(|other| other.is_complete && other.is_final)
     }
 
     pub(crate) fn get_final_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
-        self.has_final_inventory(device_id).then(|| self.0.removals.inventories.lock().get(&device_id).cloned())?
+        self.has_final_inventory(device_id).then(|| self.state.final_inventories.lock().get(&device_id).cloned())?
     }
 
-    pub(crate) async fn collect_final_inventory(&self, device_id: DeviceId) {
+    async fn collect_final_inventory(&self, device_id: DeviceId) {
         if let Some(inventory) = self.query_inventory(device_id).await.filter(|inventory| inventory.is_final) {
-            self.0.removals.inventories.lock().insert(device_id, inventory);
+            self.state.final_inventories.lock().insert(device_id, inventory);
         }
     }
 
-    pub(crate) fn accept_inventory_page(&self, peer: DeviceId, page: InventoryPage) -> ReportReply {
-        let is_removed = self.read_log(|log| log.has_valid_removal(peer));
-        if !is_removed || !is_admin(self, self.device_id()) || self.has_final_inventory(peer) {
+    /// Returns whether this device needs further pages.
+    fn accept_inventory_page(&self, peer: DeviceId, page: InventoryPage) -> Result<bool, NodeError> {
+        let is_removed = self.replica.read_log(|log| log.has_valid_removal(peer));
+        if !is_removed || !self.replica.is_admin(self.replica.device_id()) || self.has_final_inventory(peer) {
             return Ok(false);
         }
-        let mut inventories = self.0.removals.inventories.lock();
+        let mut inventories = self.state.final_inventories.lock();
         if page.previous_id.is_none() {
             inventories.remove(&peer);
         }
@@ -202,8 +195,7 @@ impl Control {
     pub(crate) async fn run_inventory_reports(&self) {
         let mut interval = MIN_REPORT_INTERVAL;
         loop {
-            let reports = list_admin_devices(self).into_iter().map(|admin_id| self.report_inventory(admin_id));
-            futures_util::future::join_all(reports).await;
+            self.rpc.query_devices(self.replica.list_admin_devices(), |admin_id| self.report_inventory(admin_id)).await;
             sleep(interval).await;
             interval = MAX_REPORT_INTERVAL.min(2 * interval);
         }
@@ -214,8 +206,8 @@ impl Control {
         let mut page = InventoryPage { is_removed: true, ..InventoryPage::default() };
         loop {
             let (last_id, is_last) = (page.items.last().map(|item| item.file_id), page.is_last);
-            let reply = self.request_guest_reply::<ReportReply>(admin_id, GuestMessage::ReportInventory(page)).await;
-            if is_last || reply.flatten() != Ok(true) {
+            let reply = self.rpc.send_request(admin_id, ReportInventory(page)).await;
+            if is_last || !matches!(reply, Ok(true)) {
                 return;
             }
             page = self.build_inventory_page(last_id);

@@ -13,12 +13,11 @@ use reelswarm_log::{FileChange, Log, RemovalTarget};
 use reelswarm_proto::replica::Command;
 use tokio::time::timeout;
 
-use crate::catalog::{CandidateKind, select_candidate};
-use crate::control::Control;
+use super::Removals;
+use crate::catalog::{CandidateKind, NamedDevice, name_devices, select_candidate};
 use crate::error::{ErrorKind, NodeError};
-use crate::fleet::{NamedDevice, name_devices};
-use crate::retention::{Receipts, add_witnessed_receipts, read_receipts};
-use crate::transport::WeakTransport;
+use crate::retention::{Arrivals, add_witnessed_arrivals, read_arrivals};
+use crate::rpc::RpcClient;
 use crate::wall_clock::get_unix_seconds;
 
 /// Holders republish a compacted `Share` 3 s after they see that its retraction is void.
@@ -62,13 +61,13 @@ impl ChangeSelector<'_> {
     /// Also returns a warning for each retraction that stays, although it may be within `max_age`.
     pub(crate) async fn select_changes(
         self,
-        control: &Control,
+        removals: &Removals,
         author_ids: &BTreeSet<DeviceId>,
     ) -> Result<(Vec<KeptChange>, Vec<String>), NodeError> {
         if self.is_empty() {
             return Ok(Default::default());
         }
-        let (changes, has_unidentified_files) = self.list_candidates(control, author_ids).await?;
+        let (changes, has_unidentified_files) = self.list_candidates(removals, author_ids).await?;
         let min_time = self.max_age.map_or(u64::MAX, |age| get_unix_seconds().saturating_sub(age.as_secs()).max(1));
         let mut selection =
             BTreeSet::from_iter(changes.iter().filter(|kept| kept.received_at >= min_time).map(|kept| kept.change));
@@ -106,19 +105,19 @@ impl ChangeSelector<'_> {
     /// the files that those retractions hide. Also returns whether they have retracted files whose IDs this device lacks.
     async fn list_candidates(
         self,
-        control: &Control,
+        removals: &Removals,
         author_ids: &BTreeSet<DeviceId>,
     ) -> Result<(Vec<KeptChange>, bool), NodeError> {
-        let sibling_ids = control.read_log(|log| {
+        let sibling_ids = removals.replica.read_log(|log| {
             let member_ids = BTreeSet::from_iter(author_ids.iter().filter_map(|&id| log.get_member_id(id)));
             member_ids.into_iter().flat_map(|id| log.list_covered_devices(RemovalTarget::Member(id))).collect()
         });
-        let mut receipts = read_receipts(control, &sibling_ids).await?;
+        let mut arrivals = read_arrivals(&removals.audit_log, &sibling_ids).await?;
         if let Some(max_age) = self.max_age {
-            add_witnessed_receipts(control, author_ids, max_age, &mut receipts).await;
+            add_witnessed_arrivals(&removals.rpc, author_ids, max_age, &mut arrivals).await;
         }
         let now = get_unix_seconds();
-        control.read_log(|log| {
+        removals.replica.read_log(|log| {
             let min_retraction_time = now.saturating_sub(self.grace_period.as_secs());
             let named_ids =
                 BTreeSet::from_iter(self.files.iter().filter_map(|selector| selector.parse::<FileId>().ok()));
@@ -126,26 +125,26 @@ impl ChangeSelector<'_> {
             for &author in author_ids {
                 for file in log.list_device_files(author).into_iter().filter_map(|file_id| log.get_file(file_id)) {
                     let change = FileChange { author, file_id: file.file_id, is_retraction: false };
-                    receipts.entry(change).or_insert((file.description.name, file.description.shared_at_unix_seconds));
+                    arrivals.entry(change).or_insert((file.description.name, file.description.shared_at_unix_seconds));
                 }
             }
-            let mut undated_changes = correct_reissue_times(log, &mut receipts, min_retraction_time);
+            let mut undated_changes = correct_reissue_times(log, &mut arrivals, min_retraction_time);
             for change in log.list_sibling_retractions(sibling_ids) {
-                if let (false, Some(file)) = (receipts.contains_key(&change), log.get_file(change.file_id)) {
-                    receipts.insert(change, (file.description.name, file.description.shared_at_unix_seconds));
+                if let (false, Some(file)) = (arrivals.contains_key(&change), log.get_file(change.file_id)) {
+                    arrivals.insert(change, (file.description.name, file.description.shared_at_unix_seconds));
                     undated_changes.insert(change);
                 }
             }
             for &author in author_ids {
                 for &file_id in &named_ids {
-                    receipts.entry(FileChange { author, file_id, is_retraction: true }).or_default();
+                    arrivals.entry(FileChange { author, file_id, is_retraction: true }).or_default();
                 }
             }
             let has_unidentified_files = author_ids.iter().any(|&author| {
-                let known_ids = receipts.keys().map(|change| change.file_id);
+                let known_ids = arrivals.keys().map(|change| change.file_id);
                 !log.list_unidentified_retractions(author, known_ids).as_slice().is_empty()
             });
-            receipts.retain(|change, (_, received_at)| {
+            arrivals.retain(|change, (_, received_at)| {
                 let is_selectable = *received_at >= min_retraction_time
                     || undated_changes.contains(change)
                     || named_ids.contains(&change.file_id);
@@ -153,8 +152,8 @@ impl ChangeSelector<'_> {
                     && (!change.is_retraction || (is_selectable && log.is_change_valid(*change)))
             });
             let retracted_ids =
-                BTreeSet::from_iter(receipts.keys().filter(|change| change.is_retraction).map(|change| change.file_id));
-            let changes = receipts.into_iter().map(|(change, (name, received_at))| KeptChange {
+                BTreeSet::from_iter(arrivals.keys().filter(|change| change.is_retraction).map(|change| change.file_id));
+            let changes = arrivals.into_iter().map(|(change, (name, received_at))| KeptChange {
                 change,
                 name,
                 received_at,
@@ -171,11 +170,11 @@ impl ChangeSelector<'_> {
 
 /// A sharing device repeats a sibling's retraction by itself, so no age selects that. Returns the repetitions since
 /// `min_time` whose original this device has not recorded.
-fn correct_reissue_times(log: &Log, receipts: &mut Receipts, min_time: u64) -> BTreeSet<FileChange> {
-    let originals = receipts.keys().filter(|change| change.is_retraction && change.author != change.file_id.device());
+fn correct_reissue_times(log: &Log, arrivals: &mut Arrivals, min_time: u64) -> BTreeSet<FileChange> {
+    let originals = arrivals.keys().filter(|change| change.is_retraction && change.author != change.file_id.device());
     let (original_ids, mut undated_changes) =
         (BTreeSet::from_iter(originals.map(|change| change.file_id)), BTreeSet::new());
-    for (change, (_, received_at)) in receipts.iter_mut().filter(|(change, _)| log.is_reissued_retraction(**change)) {
+    for (change, (_, received_at)) in arrivals.iter_mut().filter(|(change, _)| log.is_reissued_retraction(**change)) {
         if std::mem::take(received_at) >= min_time && !original_ids.contains(&change.file_id) {
             undated_changes.insert(*change);
         }
@@ -185,14 +184,14 @@ fn correct_reissue_times(log: &Log, receipts: &mut Receipts, min_time: u64) -> B
 
 /// Returns the finalizable retractions that this device received more than `grace_period` ago.
 pub(crate) async fn list_expired_retractions(
-    control: &Control,
+    removals: &Removals,
     grace_period: Duration,
 ) -> Result<BTreeSet<FileChange>, NodeError> {
-    let mut changes = control.read_log(|log| log.list_finalizable_retractions());
+    let mut changes = removals.replica.read_log(|log| log.list_finalizable_retractions());
     let author_ids = changes.iter().map(|change| change.author).collect();
-    let receipts = read_receipts(control, &author_ids).await?;
+    let arrivals = read_arrivals(&removals.audit_log, &author_ids).await?;
     let max_time = get_unix_seconds().saturating_sub(grace_period.as_secs());
-    changes.retain(|change| receipts.get(change).is_some_and(|(_, received_at)| *received_at < max_time));
+    changes.retain(|change| arrivals.get(change).is_some_and(|(_, received_at)| *received_at < max_time));
     Ok(changes)
 }
 
@@ -206,15 +205,14 @@ fn select_file<'a>(
 }
 
 /// Fails if undoing `changes` would split the index (I15), because a device may run a release that ignores it.
-fn check_release_support(control: &Control, changes: &[KeptChange]) -> Result<(), NodeError> {
-    let Some(transport) = control.0.transport.get().and_then(WeakTransport::upgrade) else { return Ok(()) };
-    control.read_log(|log| {
+fn check_release_support(rpc: &RpcClient, changes: &[KeptChange]) -> Result<(), NodeError> {
+    rpc.replica().read_log(|log| {
     let other_ids = log.list_unselected_files(&Vec::from_iter(changes.iter().map(|kept| kept.change)));
     let is_outdated = |id: &DeviceId| {
         changes.iter().all(|kept| kept.change.author != *id)
-            && match transport.get_peer_version(*id) {
+            && match rpc.get_peer_version(*id) {
                 Some(version) => version < RANGE_REVOCATION_WIRE_VERSION,
-                None => *id != control.device_id() && !log.supports_range_revocations(*id),
+                None => *id != rpc.replica().device_id() && !log.supports_range_revocations(*id),
             }
     };
     let devices = Vec::from_iter(log.iter_current_device_ids().filter(is_outdated).map(|id| NamedDevice::new(log, id)));
@@ -233,12 +231,12 @@ fn check_release_support(control: &Control, changes: &[KeptChange]) -> Result<()
 ///
 /// No removal could name a `Share` that its retraction had compacted, so this names it once a holder has republished it.
 pub(crate) async fn run_undoing_command(
-    control: &Control,
+    rpc: &RpcClient,
     command: Command,
     changes: &[KeptChange],
     root_key: Option<Arc<SigningKey>>,
 ) -> Result<Vec<String>, NodeError> {
-    check_release_support(control, changes)?;
+    check_release_support(rpc, changes)?;
     let voided_ids =
         BTreeSet::from_iter(changes.iter().filter(|kept| !kept.change.is_retraction).map(|kept| kept.change.file_id));
     let retractions = changes.iter().filter(|kept| !voided_ids.contains(&kept.change.file_id));
@@ -246,24 +244,24 @@ pub(crate) async fn run_undoing_command(
     let is_awaited =
         |log: &Log, file_id| log.find_restorable_share(file_id).is_none() && !log.is_validly_retracted(file_id);
     let compacted_ids =
-        Vec::from_iter(names.keys().copied().filter(|&id| control.read_log(|log| log.get_file(id).is_none())));
-    control.run_command(command).await?;
+        Vec::from_iter(names.keys().copied().filter(|&id| rpc.replica().read_log(|log| log.get_file(id).is_none())));
+    rpc.replica().run_command(command).await?;
 
     let have_all_arrived =
-        || compacted_ids.iter().all(|&id| !control.read_log(|log| is_awaited(log, id))).then_some(());
+        || compacted_ids.iter().all(|&id| !rpc.replica().read_log(|log| is_awaited(log, id))).then_some(());
     // The files that are still missing after the timeout get a warning.
-    let _ = timeout(REPUBLICATION_TIMEOUT, control.wait_until(have_all_arrived)).await;
+    let _ = timeout(REPUBLICATION_TIMEOUT, rpc.replica().wait_until(have_all_arrived)).await;
     for file_id in compacted_ids {
-        let needs_restoration = control.read_log(|log| {
+        let needs_restoration = rpc.replica().read_log(|log| {
             let share = FileChange { author: file_id.device(), file_id, is_retraction: false };
             let is_complete = log.is_change_valid(share) && log.list_restorable_grants(file_id).is_empty();
             !is_awaited(log, file_id) && !log.get_file_state(file_id).is_retracted() && !is_complete
         });
         if needs_restoration {
-            control.run_command(Command::RestoreShare { file_id, root_key: root_key.clone() }).await?;
+            rpc.replica().run_command(Command::RestoreShare { file_id, root_key: root_key.clone() }).await?;
         }
     }
-    control.read_log(|log| {
+    rpc.replica().read_log(|log| {
     let missing_files = names.into_iter().filter(|(file_id, _)| !log.get_file_state(*file_id).is_listed());
     let describe_file = |(file_id, name)| {
         let reason = if is_awaited(log, file_id) {
@@ -280,29 +278,29 @@ pub(crate) async fn run_undoing_command(
 /// Lists again a voided file, or one whose retraction the removal of its author has kept. Returns its ID, and
 /// whether that took a `Revoke`.
 pub async fn restore_file(
-    control: &Control,
+    removals: &Removals,
     selector: &str,
     grace_period: Duration,
     root_key_path: Option<&Path>,
 ) -> Result<(FileId, bool), NodeError> {
-    let root_key = control.load_root_key(root_key_path).await?;
-    let removed_ids = control.read_log(|log| log.list_removed_devices());
+    let root_key = removals.root_keys.load_root_key(root_key_path).await?;
+    let removed_ids = removals.replica.read_log(|log| log.list_removed_devices());
     let files = [selector.to_owned()];
     let (mut retractions, _) =
-        ChangeSelector { max_age: None, files: &files, grace_period }.list_candidates(control, &removed_ids).await?;
+        ChangeSelector { max_age: None, files: &files, grace_period }.list_candidates(removals, &removed_ids).await?;
     retractions.retain(|kept| kept.change.is_retraction);
-    let voided_files = control.list_voided_files();
+    let voided_files = removals.catalog.list_voided_files();
     let candidates = (retractions.iter().map(|kept| (kept.change.file_id, Some(kept.name.as_str()))))
         .chain(voided_files.iter().map(|file| (file.file_id, Some(file.name.as_str()))));
     let file_id = select_candidate(BTreeMap::from_iter(candidates), selector, &RESTORABLE_FILES)?;
     retractions.retain(|kept| kept.change.file_id == file_id);
     if retractions.is_empty() {
-        control.run_command(Command::RestoreShare { file_id, root_key }).await?;
+        removals.replica.run_command(Command::RestoreShare { file_id, root_key }).await?;
         return Ok((file_id, false));
     }
     let command =
         Command::Undo { changes: retractions.iter().map(|kept| kept.change).collect(), root_key: root_key.clone() };
-    match run_undoing_command(control, command, &retractions, root_key).await?.pop() {
+    match run_undoing_command(&removals.rpc, command, &retractions, root_key).await?.pop() {
         Some(warning) => Err(NodeError::refusal(warning)),
         None => Ok((file_id, true)),
     }

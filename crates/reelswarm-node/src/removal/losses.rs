@@ -6,7 +6,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileState;
 use serde::{Deserialize, Serialize};
 
-use crate::control::Control;
+use crate::replica::ReplicaHandle;
 use crate::sharing::KeySurvey;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,13 +16,13 @@ pub struct LostFile {
 }
 
 /// Returns the live files whose holders, or whose key holders, are all among `removed_ids`.
-pub(crate) async fn list_lost_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Vec<LostFile> {
+pub(crate) async fn list_lost_files(replica: &ReplicaHandle, removed_ids: &BTreeSet<DeviceId>) -> Vec<LostFile> {
     let are_all_removed = |device_ids: BTreeSet<DeviceId>| !device_ids.is_empty() && device_ids.is_subset(removed_ids);
-    let survey = KeySurvey::for_states(control, |state| state == FileState::Live).await;
+    let survey = KeySurvey::for_states(replica, |state| state == FileState::Live).await;
     let mut files = Vec::new();
     for group in &survey.groups {
         let is_key_lost = are_all_removed(survey.index.iter_devices(&group.holders).map(|(id, _)| id).collect());
-        control
+        replica
             .visit_with_log(&group.file_ids, |log, file_id| {
                 let mut holder_ids = BTreeSet::from_iter(log.list_holders(file_id).into_iter().map(|(id, _)| id));
                 // A `Share` can arrive before the holdings of its sharer.

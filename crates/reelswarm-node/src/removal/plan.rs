@@ -8,13 +8,14 @@ use reelswarm_log::{FileChange, Log, MemberId, RemovalTarget};
 use reelswarm_proto::replica::Command;
 use serde::{Deserialize, Serialize};
 
+use super::Removals;
 use super::kept_changes::{ChangeSelector, KeptChange, list_expired_retractions, run_undoing_command};
 use super::losses::{LostFile, list_lost_files};
 use super::unconfirmed::{EffectSummary, summarize_changes};
 use crate::admission::list_root_key_warnings;
 use crate::catalog::{CandidateKind, select_candidate, select_member};
-use crate::control::Control;
 use crate::error::{ErrorKind, NodeError};
+use crate::replica::ReplicaHandle;
 use crate::text::abbreviate_id;
 
 const DEVICES: CandidateKind = CandidateKind { noun: "device", list_command: "members", error_kind: ErrorKind::Other };
@@ -101,30 +102,34 @@ impl TargetSelector<'_> {
 }
 
 pub async fn plan_removal(
-    control: &Control,
+    removals: &Removals,
     selector: TargetSelector<'_>,
     kept: KeptDevices<'_>,
     undone: ChangeSelector<'_>,
 ) -> Result<RemovalPlan, NodeError> {
-    let mut plan = select_devices(control, selector, kept)?;
-    let (changes, warnings) = undone.select_changes(control, &plan.device_ids).await?;
+    let mut plan = select_devices(&removals.replica, selector, kept)?;
+    let (changes, warnings) = undone.select_changes(removals, &plan.device_ids).await?;
     plan.warnings.extend(warnings);
     // The removal of a stolen device must not depend on the audit record. A later removal finalizes the retractions.
-    match list_expired_retractions(control, undone.grace_period).await {
+    match list_expired_retractions(removals, undone.grace_period).await {
         Ok(retractions) => plan.expired_retractions = retractions,
         Err(error) => plan.warnings.push(format!("cannot read the audit record: {error}")),
     }
-    let undone_effects = summarize_changes(control, &changes);
+    let undone_effects = summarize_changes(&removals.replica, &changes);
     Ok(RemovalPlan { undone_effects, undone_changes: (!undone.is_empty()).then_some(changes), ..plan })
 }
 
-fn select_devices(control: &Control, selector: TargetSelector, kept: KeptDevices) -> Result<RemovalPlan, NodeError> {
-    control.read_log(|log| {
+fn select_devices(
+    replica: &ReplicaHandle,
+    selector: TargetSelector,
+    kept: KeptDevices,
+) -> Result<RemovalPlan, NodeError> {
+    replica.read_log(|log| {
         let target = selector.select_target(log, &DEVICES, |device_id| !log.has_valid_removal(device_id))?;
         let mut device_ids = log.list_covered_devices(target);
         device_ids.retain(|&device_id| !log.has_valid_removal(device_id));
         // A removed device has no links, so it could not publish its own removal.
-        if device_ids.contains(&control.device_id()) {
+        if device_ids.contains(&replica.device_id()) {
             let message = "a device cannot remove itself; run the command on another admin's device";
             return Err(NodeError::new(ErrorKind::NotPermitted, message));
         }
@@ -134,7 +139,7 @@ fn select_devices(control: &Control, selector: TargetSelector, kept: KeptDevices
             let select = |selector: &String| {
                 select_candidate(candidates.iter().map(|&id| (id, None)), selector, &ADMITTED_DEVICES)
             };
-            let kept_ids: Result<Vec<_>, _> = selectors.iter().map(select).chain([Ok(control.device_id())]).collect();
+            let kept_ids: Result<Vec<_>, _> = selectors.iter().map(select).chain([Ok(replica.device_id())]).collect();
             admitted_ids = list_admitted_siblings(log, device_id, &kept_ids?);
         }
         device_ids.extend(&admitted_ids);
@@ -167,37 +172,37 @@ fn select_devices(control: &Control, selector: TargetSelector, kept: KeptDevices
     })
 }
 
-/// `is_forced` skips [`Control::check_removal`].
+/// `is_forced` skips [`Removals::check_removal`].
 pub async fn execute_removal(
-    control: &Control,
+    removals: &Removals,
     plan: &mut RemovalPlan,
     is_forced: bool,
     root_key_path: Option<&Path>,
 ) -> Result<(), NodeError> {
-    let root_key = control.load_root_key(root_key_path).await?;
+    let root_key = removals.root_keys.load_root_key(root_key_path).await?;
     plan.targets.iter().try_for_each(|&target| {
-        control.read_replica(|replica| replica.check_removal_authority(target, root_key.as_deref()))
+        removals.replica.read_replica(|replica| replica.check_removal_authority(target, root_key.as_deref()))
     })?;
     plan.check_member_end(is_forced)?;
     if !is_forced {
-        control.check_removal(&plan.targets, &plan.device_ids).await?;
+        removals.check_removal(&plan.targets, &plan.device_ids).await?;
     }
     let targets = plan.targets.clone();
     if let Some(changes) = &plan.undone_changes {
         let undone = changes.iter().map(|kept| kept.change).collect();
         let command = Command::RemoveAndReject { targets, undone, root_key: root_key.clone() };
-        plan.warnings.extend(run_undoing_command(control, command, changes, root_key).await?);
+        plan.warnings.extend(run_undoing_command(&removals.rpc, command, changes, root_key).await?);
     } else {
         let expired_retractions = plan.expired_retractions.clone();
-        control.run_command(Command::Remove { targets, expired_retractions, root_key }).await?;
+        removals.replica.run_command(Command::Remove { targets, expired_retractions, root_key }).await?;
     }
     plan.targets.iter().for_each(|target| tracing::info!(%target, "removed from the group"));
     Ok(())
 }
 
 impl RemovalPlan {
-    pub async fn predict_losses(&mut self, control: &Control) {
-        self.lost_files = list_lost_files(control, &self.device_ids).await;
+    pub async fn predict_losses(&mut self, replica: &ReplicaHandle) {
+        self.lost_files = list_lost_files(replica, &self.device_ids).await;
     }
 
     /// A member without devices cannot return, and nobody can retract or reshare its files. `is_forced` states that the named

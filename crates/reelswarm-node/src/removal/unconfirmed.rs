@@ -11,11 +11,12 @@ use reelswarm_log::{Effect, Log, RemovalTarget, UnconfirmedEffect};
 use reelswarm_proto::replica::Command;
 use serde::{Deserialize, Serialize};
 
+use super::Removals;
 use super::kept_changes::{ChangeSelector, KeptChange, run_undoing_command};
 use super::plan::{TargetSelector, list_included_devices};
 use crate::catalog::{CandidateKind, select_candidate};
-use crate::control::Control;
 use crate::error::{ErrorKind, NodeError};
+use crate::replica::ReplicaHandle;
 
 const REMOVED_DEVICES: CandidateKind =
     CandidateKind { noun: "removed device", list_command: "unconfirmed", error_kind: ErrorKind::Other };
@@ -85,13 +86,13 @@ impl EffectReview {
     /// Also forgets the effects that have ended, which bounds the set.
     pub fn record_shown_effects(
         &self,
-        control: &Control,
+        replica: &ReplicaHandle,
         effects: &[EffectSummary],
         mut device_ids: BTreeSet<DeviceId>,
     ) {
-        device_ids.retain(|&device_id| control.read_log(|log| log.has_valid_removal(device_id)));
+        device_ids.retain(|&device_id| replica.read_log(|log| log.has_valid_removal(device_id)));
         self.reviewed_ids.lock().extend(device_ids);
-        let current_ids = BTreeSet::from_iter(list_unconfirmed_effects(control).iter().map(|effect| effect.effect_id));
+        let current_ids = BTreeSet::from_iter(list_unconfirmed_effects(replica).iter().map(|effect| effect.effect_id));
         let mut shown_ids = self.shown_ids.lock();
         shown_ids.extend(effects.iter().filter(|effect| !effect.is_kept).map(|effect| effect.effect_id));
         shown_ids.retain(|effect_id| current_ids.contains(effect_id));
@@ -99,11 +100,11 @@ impl EffectReview {
 
     pub async fn confirm_effects(
         &self,
-        control: &Control,
+        removals: &Removals,
         request: DecisionRequest<'_>,
     ) -> Result<DecisionOutcome, NodeError> {
-        let root_key = control.load_root_key(request.root_key_path).await?;
-        let (target, effects) = list_target_effects(control, request.target)?;
+        let root_key = removals.root_keys.load_root_key(request.root_key_path).await?;
+        let (target, effects) = list_target_effects(&removals.replica, request.target)?;
         let shown_effects = self.select_shown_effects(&effects, request.effect_ids);
         let get_device = |effect| if let Effect::Admission(device_id) = effect { Some(device_id) } else { None };
         let admitted_ids = select_subjects(&effects, request.exceptions, "unconfirmed admission", get_device)?;
@@ -111,10 +112,10 @@ impl EffectReview {
             Some(device_id) => admitted_ids.contains(&device_id),
             None => shown_effects.contains(effect),
         });
-        control.run_command(Command::Confirm { effects: selection.collect(), root_key }).await?;
+        removals.replica.run_command(Command::Confirm { effects: selection.collect(), root_key }).await?;
 
         let has_unseen_effects = shown_effects.len() < effects.len();
-        let outcome = compare_effects(control, target, effects);
+        let outcome = compare_effects(&removals.replica, target, effects);
         if outcome.effects.is_empty() {
             return Err(NodeError::refusal(match (has_unseen_effects, outcome.remaining_effects.is_empty()) {
                 (true, _) => {
@@ -132,15 +133,15 @@ impl EffectReview {
     /// Also undoes the kept shares and retractions that `undone` selects.
     pub async fn reject_effects(
         &self,
-        control: &Control,
+        removals: &Removals,
         request: DecisionRequest<'_>,
         undone: ChangeSelector<'_>,
     ) -> Result<DecisionOutcome, NodeError> {
-        let root_key = control.load_root_key(request.root_key_path).await?;
-        let (target, effects) = list_target_effects(control, request.target)?;
+        let root_key = removals.root_keys.load_root_key(request.root_key_path).await?;
+        let (target, effects) = list_target_effects(&removals.replica, request.target)?;
         let get_target = |effect| if let Effect::Suspension(target) = effect { Some(target) } else { None };
         let kept_targets = select_subjects(&effects, request.exceptions, "suspension", get_target)?;
-        let (device_ids, was_rejected) = control.read_log(|log| {
+        let (device_ids, was_rejected) = removals.replica.read_log(|log| {
             let (log, mut device_ids) = (log, log.list_decided_devices(target));
             device_ids.retain(|&device_id| log.has_valid_removal(device_id));
             let was_rejected = device_ids.iter().all(|&device_id| log.has_valid_reject(device_id));
@@ -151,15 +152,15 @@ impl EffectReview {
         if request.effect_ids.is_none() && !device_ids.iter().any(|id| self.reviewed_ids.lock().contains(id)) {
             shown_effects.extend(effects.iter().map(|(effect, _)| *effect));
         }
-        let (changes, mut warnings) = undone.select_changes(control, &device_ids).await?;
+        let (changes, mut warnings) = undone.select_changes(removals, &device_ids).await?;
         let undone = changes.iter().map(|kept| kept.change).collect();
         let effects_to_end = shown_effects.into_iter().collect();
         let command =
             Command::Reject { target, effects: effects_to_end, kept_targets, undone, root_key: root_key.clone() };
-        warnings.extend(run_undoing_command(control, command, &changes, root_key).await?);
+        warnings.extend(run_undoing_command(&removals.rpc, command, &changes, root_key).await?);
 
-        let mut outcome = DecisionOutcome { warnings, ..compare_effects(control, target, effects) };
-        outcome.effects.extend(summarize_changes(control, &changes));
+        let mut outcome = DecisionOutcome { warnings, ..compare_effects(&removals.replica, target, effects) };
+        outcome.effects.extend(summarize_changes(&removals.replica, &changes));
         if outcome.effects.is_empty() && was_rejected {
             let message = "nothing was rejected; the target is already rejected. `reelswarm unconfirmed --since AGE` shows \
                            what its removal has kept, and --undo FILE or --undo-since AGE undoes that";
@@ -178,18 +179,18 @@ impl EffectReview {
     }
 }
 
-pub fn list_unconfirmed_effects(control: &Control) -> Vec<EffectSummary> {
-    control.read_log(|log| log.list_unconfirmed_effects().iter().map(|effect| summarize_effect(log, effect)).collect())
+pub fn list_unconfirmed_effects(replica: &ReplicaHandle) -> Vec<EffectSummary> {
+    replica.read_log(|log| log.list_unconfirmed_effects().iter().map(|effect| summarize_effect(log, effect)).collect())
 }
 
 /// Returns the unconfirmed effects of the devices that a removal of `selector` covers or would cover, followed by their
 /// kept changes that `kept` selects. Without a target, these are all removed devices. Also returns the devices.
 pub async fn review_effects(
-    control: &Control,
+    removals: &Removals,
     selector: TargetSelector<'_>,
     kept: ChangeSelector<'_>,
 ) -> Result<(Vec<EffectSummary>, BTreeSet<DeviceId>), NodeError> {
-    let (effects, device_ids) = control.read_log(|log| {
+    let (effects, device_ids) = removals.replica.read_log(|log| {
         let (effects, device_ids) = if selector.member.is_none() && selector.device.is_none() {
             (log.list_unconfirmed_effects(), log.list_removed_devices())
         } else {
@@ -204,12 +205,15 @@ pub async fn review_effects(
         };
         Ok::<_, NodeError>((Vec::from_iter(effects.iter().map(|effect| summarize_effect(log, effect))), device_ids))
     })?;
-    let (changes, _) = kept.select_changes(control, &device_ids).await?;
-    Ok(([effects, summarize_changes(control, &changes)].concat(), device_ids))
+    let (changes, _) = kept.select_changes(removals, &device_ids).await?;
+    Ok(([effects, summarize_changes(&removals.replica, &changes)].concat(), device_ids))
 }
 
-fn list_target_effects(control: &Control, selector: TargetSelector) -> Result<(RemovalTarget, Effects), NodeError> {
-    control.read_log(|log| {
+fn list_target_effects(
+    replica: &ReplicaHandle,
+    selector: TargetSelector,
+) -> Result<(RemovalTarget, Effects), NodeError> {
+    replica.read_log(|log| {
         let target = selector.select_target(log, &REMOVED_DEVICES, |device_id| log.has_valid_removal(device_id))?;
         Ok((
             target,
@@ -221,8 +225,8 @@ fn list_target_effects(control: &Control, selector: TargetSelector) -> Result<(R
     })
 }
 
-fn compare_effects(control: &Control, target: RemovalTarget, previous_effects: Effects) -> DecisionOutcome {
-    control.read_log(|log| {
+fn compare_effects(replica: &ReplicaHandle, target: RemovalTarget, previous_effects: Effects) -> DecisionOutcome {
+    replica.read_log(|log| {
         let remaining = log.list_target_effects(target);
         let ended_effects = previous_effects.into_iter().filter(|(effect, _)| remaining.binary_search(effect).is_err());
         DecisionOutcome {
@@ -252,8 +256,8 @@ fn select_subjects<T: Copy>(
     selectors.iter().map(select).collect()
 }
 
-pub(crate) fn summarize_changes(control: &Control, changes: &[KeptChange]) -> Vec<EffectSummary> {
-    control.read_log(|log| {
+pub(crate) fn summarize_changes(replica: &ReplicaHandle, changes: &[KeptChange]) -> Vec<EffectSummary> {
+    replica.read_log(|log| {
         let summarize_change = |KeptChange { change, name, .. }: &KeptChange| {
             let (kind, effect) = if change.is_retraction {
                 (EffectKind::Retraction, Effect::Withdrawal(change.file_id))

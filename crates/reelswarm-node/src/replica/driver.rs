@@ -8,6 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::FileId;
+use reelswarm_log::LogChange;
 use reelswarm_proto::replica::{Action, Event, VerificationJob, WriteBatch};
 use reelswarm_store::DatabaseBatch;
 use tokio::sync::{Semaphore, mpsc};
@@ -15,11 +18,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::group_view::GroupView;
-use crate::admission::{Presenter, serve_guests};
-use crate::control::Control;
-use crate::copies::{CopyFetcher, CopyTasks, run_deletions};
+use super::{ReplicaHandle, State};
 use crate::error::ErrorKind;
-use crate::transport::{GuestRequest, LinkEvent, Transport};
+use crate::transport::{LinkEvent, Transport};
 
 /// Signature batches that are checked in parallel. Four outpace a bulk load at 1 Gbit/s.
 const MAX_SIGNATURE_THREAD_COUNT: usize = 4;
@@ -28,32 +29,49 @@ const MAX_INLINE_ENTRY_COUNT: usize = 8;
 /// Prevents a busy loop if the replica keeps reporting a deadline in the past.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(1);
 
-struct Driver {
-    control: Control,
+/// Executes the replica's actions on stored copies. No method but the last one may wait.
+pub(crate) trait CopyExecutor {
+    fn start_fetch(&mut self, file_id: FileId);
+    fn cancel_fetch(&mut self, file_id: FileId);
+    fn start_verification(&mut self, file_id: FileId);
+    fn start_presence_check(&mut self, file_id: FileId);
+    fn start_deletion(&mut self, file_id: FileId);
+    fn forget_output(&mut self, file_id: FileId);
+    /// Waits for a task to end, and reports its result to the replica. Returns `None` at once if there is none.
+    fn report_next_result(&mut self) -> impl Future<Output = Option<()>> + Send;
+}
+
+/// The components that the driver calls. They depend on the replica, so it cannot name them.
+pub(crate) struct DriverHooks<C> {
+    pub copy_tasks: C,
+    /// Called when a peer refuses a link.
+    pub handle_refusal: Box<dyn FnMut(DeviceId) + Send>,
+    /// Receives every change of the log, in order.
+    pub handle_log_changes: Box<dyn FnMut(Vec<LogChange>) + Send>,
+}
+
+struct Driver<C> {
+    handle: ReplicaHandle,
     transport: Transport,
-    presenter: Presenter,
-    copy_tasks: CopyTasks,
+    hooks: DriverHooks<C>,
     writes: JoinSet<Event>,
     signature_checks: JoinSet<Event>,
     signature_threads: Arc<Semaphore>,
 }
 
-/// Runs the control plane until `stop_signal` completes, then writes the entries that are only in memory.
+/// Runs the replica until `stop_signal` completes, then writes the entries that are only in memory.
 pub(crate) async fn run_driver(
-    control: Control,
+    handle: ReplicaHandle,
     transport: Transport,
-    fetcher: Arc<dyn CopyFetcher>,
+    hooks: DriverHooks<impl CopyExecutor>,
     mut link_events: mpsc::Receiver<LinkEvent>,
-    guest_requests: mpsc::Receiver<GuestRequest>,
+
     stop_signal: impl Future,
 ) {
-    tokio::spawn(serve_guests(control.clone(), guest_requests));
-    tokio::spawn(run_deletions(control.clone()));
     let mut driver = Driver {
-        control: control.clone(),
+        handle: handle.clone(),
         transport,
-        presenter: Presenter::new(control.clone()),
-        copy_tasks: CopyTasks::new(control.clone(), fetcher),
+        hooks,
         writes: JoinSet::new(),
         signature_checks: JoinSet::new(),
         signature_threads: Arc::new(Semaphore::new(MAX_SIGNATURE_THREAD_COUNT)),
@@ -64,12 +82,12 @@ pub(crate) async fn run_driver(
         let tick_time = driver.execute_actions().max(earliest_tick_time);
         tokio::select! {
             Some(event) = link_events.recv() => driver.handle_link_event(event),
-            Some(event) = join_task(&mut driver.writes) => control.report_event(event),
-            Some(event) = join_task(&mut driver.signature_checks) => control.report_event(event),
-            Some(()) = driver.copy_tasks.report_next_result() => {}
-            () = control.0.has_actions.notified() => {}
+            Some(event) = join_task(&mut driver.writes) => handle.report_event(event),
+            Some(event) = join_task(&mut driver.signature_checks) => handle.report_event(event),
+            Some(()) = driver.hooks.copy_tasks.report_next_result() => {}
+            () = handle.0.has_actions.notified() => {}
             () = sleep_until(tick_time) => {
-                control.update_replica(|replica, now| replica.handle_tick(now));
+                handle.update_replica(|replica, now| replica.handle_tick(now));
                 earliest_tick_time = Instant::now() + MIN_TICK_INTERVAL;
             }
             _ = &mut stop_signal => break,
@@ -82,20 +100,21 @@ async fn join_task(tasks: &mut JoinSet<Event>) -> Option<Event> {
     Some(tasks.join_next().await?.expect("writes and signature checks are not cancelled and do not panic"))
 }
 
-impl Driver {
+impl<C: CopyExecutor> Driver<C> {
     /// Returns the time of the next tick.
     fn execute_actions(&mut self) -> Instant {
-        let mut replica = self.control.0.replica.lock();
+        let mut state = self.handle.0.state.lock();
+        let State { replica, clock, .. } = &mut *state;
         let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
-        self.control.0.has_log_backlog.store(replica.synchronizer().has_backlog(), Ordering::Relaxed);
-        let deadline = replica.get_next_deadline();
-        if self.control.get_group_view().version != replica.log().device_version() {
-            let view = GroupView::new(replica.log(), replica.device_id(), &self.control.0.site);
-            *self.control.0.group_view.lock() = Arc::new(view);
+        self.handle.0.has_log_backlog.store(replica.synchronizer().has_backlog(), Ordering::Relaxed);
+        let tick_time = clock.convert_deadline(replica.get_next_deadline());
+        if self.handle.get_group_view().version != replica.log().device_version() {
+            let view = GroupView::new(replica.log(), replica.device_id(), &self.handle.0.site);
+            *self.handle.0.group_view.lock() = Arc::new(view);
         }
-        drop(replica);
+        drop(state);
         actions.into_iter().for_each(|action| self.execute_action(action));
-        self.control.0.clock.lock().convert_deadline(deadline)
+        tick_time
     }
 
     fn execute_action(&mut self, action: Action) {
@@ -104,25 +123,27 @@ impl Driver {
             Action::Disconnect(peer) => self.transport.disconnect(peer),
             Action::Persist(batch) => self.start_write(batch),
             Action::VerifyEntries(job) if job.entry_count() <= MAX_INLINE_ENTRY_COUNT => {
-                self.control.report_event(Event::EntriesVerified(job.run(&mut rand::rng())));
+                self.handle.report_event(Event::EntriesVerified(job.run(&mut rand::rng())));
             }
             Action::VerifyEntries(job) => self.start_signature_check(job),
             Action::CompleteCommand { command_id, result } => {
-                if let Some(reply) = self.control.0.pending_commands.lock().remove(&command_id) {
+                let reply = self.handle.0.state.lock().pending_commands.remove(&command_id);
+                if let Some(reply) = reply {
                     // The caller may have stopped waiting.
                     let _ = reply.send(result);
                 }
             }
-            Action::FetchCopy(file_id) => self.copy_tasks.start_fetch(file_id),
-            Action::CancelFetch(file_id) => self.copy_tasks.cancel_fetch(file_id),
-            Action::VerifyCopy(file_id) => self.copy_tasks.start_verification(file_id),
-            Action::CheckCopyPresence(file_id) => self.copy_tasks.start_presence_check(file_id),
-            Action::DeleteCopy(file_id) => self.copy_tasks.start_deletion(file_id),
-            Action::ForgetOutput(file_id) => self.copy_tasks.forget_output(file_id),
+            Action::FetchCopy(file_id) => self.hooks.copy_tasks.start_fetch(file_id),
+            Action::CancelFetch(file_id) => self.hooks.copy_tasks.cancel_fetch(file_id),
+            Action::VerifyCopy(file_id) => self.hooks.copy_tasks.start_verification(file_id),
+            Action::CheckCopyPresence(file_id) => self.hooks.copy_tasks.start_presence_check(file_id),
+            Action::DeleteCopy(file_id) => self.hooks.copy_tasks.start_deletion(file_id),
+            Action::ForgetOutput(file_id) => self.hooks.copy_tasks.forget_output(file_id),
             Action::NotifyChange { log_changes } => {
-                self.control.0.changes.send_modify(|change_count| *change_count += 1);
+                self.handle.0.changes.send_modify(|change_count| *change_count += 1);
                 if !log_changes.is_empty() {
-                    self.control.publish_log_changes(log_changes);
+                    self.handle.publish_log_changes(&log_changes);
+                    (self.hooks.handle_log_changes)(log_changes);
                 }
             }
         }
@@ -130,21 +151,21 @@ impl Driver {
 
     fn handle_link_event(&mut self, event: LinkEvent) {
         match event {
-            LinkEvent::Connected(peer) => self.control.report_event(Event::Connected(peer)),
-            LinkEvent::Disconnected(peer) => self.control.report_event(Event::Disconnected(peer)),
-            LinkEvent::Message(peer, bytes) => self.control.report_event(Event::Message { peer, bytes }),
-            LinkEvent::Refused(peer) => self.presenter.present_credentials(peer),
+            LinkEvent::Connected(peer) => self.handle.report_event(Event::Connected(peer)),
+            LinkEvent::Disconnected(peer) => self.handle.report_event(Event::Disconnected(peer)),
+            LinkEvent::Message(peer, bytes) => self.handle.report_event(Event::Message { peer, bytes }),
+            LinkEvent::Refused(peer) => (self.hooks.handle_refusal)(peer),
         }
     }
 
     fn start_write(&mut self, batch: WriteBatch) {
         let WriteBatch { inserted_entries, deleted_entries, local_records } = batch;
         let batch = DatabaseBatch { inserted_entries, deleted_entries, local_records };
-        let control = self.control.clone();
+        let handle = self.handle.clone();
         self.writes.spawn(async move {
-            let Err(error) = control.commit_batch(batch).await else { return Event::WriteCompleted };
+            let Err(error) = handle.commit_batch(batch).await else { return Event::WriteCompleted };
             // The replica retries, and the log file may be on the same full volume.
-            if control.read_replica(|replica| replica.get_write_error().is_none()) {
+            if handle.read_replica(|replica| replica.get_write_error().is_none()) {
                 tracing::error!(%error, "cannot write the entry database");
             }
             Event::WriteFailed { is_out_of_space: error.kind == ErrorKind::NoSpace, reason: error.message }
@@ -167,14 +188,14 @@ impl Driver {
     async fn flush_writes(&mut self) {
         // The first round may only complete a write that was already running.
         for _ in 0..2 {
-            self.control.update_replica(|replica, now| replica.flush_writes(now));
+            self.handle.update_replica(|replica, now| replica.flush_writes(now));
             self.execute_actions();
             if let Some(event) = join_task(&mut self.writes).await {
-                self.control.report_event(event);
+                self.handle.report_event(event);
             }
         }
         // The audit record needs the changes of the last write. No further write may start.
-        let actions = Vec::from_iter(std::iter::from_fn(|| self.control.0.replica.lock().poll_action()));
+        let actions = Vec::from_iter(std::iter::from_fn(|| self.handle.0.state.lock().replica.poll_action()));
         for action in actions.into_iter().filter(|action| matches!(action, Action::NotifyChange { .. })) {
             self.execute_action(action);
         }

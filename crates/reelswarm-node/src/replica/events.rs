@@ -1,11 +1,10 @@
-//! Passes changes of the log to subscriptions and to the audit record.
+//! Passes changes of the log to subscriptions.
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::{EntryKind, LogChange};
 use tokio::sync::broadcast;
 
-use crate::audit::AuditLog;
-use crate::control::Control;
+use super::ReplicaHandle;
 
 /// A receiver that falls further behind gets an error, and scans the index instead.
 pub(crate) const INDEX_EVENT_CAPACITY: usize = 1024;
@@ -23,16 +22,12 @@ pub(crate) enum IndexEvent {
     Unspecified,
 }
 
-impl Control {
+impl ReplicaHandle {
     pub(crate) fn subscribe_index_events(&self) -> broadcast::Receiver<IndexEvent> {
         self.0.index_events.subscribe()
     }
 
-    pub(crate) fn audit_log(&self) -> &AuditLog {
-        &self.0.audit_log
-    }
-
-    pub(crate) fn publish_log_changes(&self, changes: Vec<LogChange>) {
+    pub(super) fn publish_log_changes(&self, changes: &[LogChange]) {
         // Sending fails if there is no subscription.
         let send_event = |event| _ = self.0.index_events.send(event);
         for entry in changes.iter().flat_map(|change| &change.added) {
@@ -51,6 +46,5 @@ impl Control {
         if changes.iter().any(|change| change.is_validity_changed) {
             send_event(IndexEvent::Unspecified);
         }
-        self.0.audit_log.record_log_changes(changes);
     }
 }

@@ -7,7 +7,7 @@ use reelswarm_proto::sync::SyncState;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::control::Control;
+use super::ReplicaHandle;
 use crate::error::{ErrorKind, NodeError};
 
 /// Whether the local index can be trusted to be recent.
@@ -37,7 +37,7 @@ pub enum Freshness {
     Reconciled,
 }
 
-impl Control {
+impl ReplicaHandle {
     /// A caller can run before the driver's first tick after a suspension, so this ticks under the same lock.
     fn query_present<T>(&self, query: impl FnOnce(&Replica) -> T) -> T {
         self.update_replica(|replica, now| {

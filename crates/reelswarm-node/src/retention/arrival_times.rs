@@ -2,17 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileChange, ShareRanges};
 use reelswarm_proto::sync::Presence;
-use serde::{Deserialize, Serialize};
 
-use super::witnesses::{WitnessQuery, ask_witnesses};
-use crate::audit::AuditAction;
-use crate::control::Control;
+use super::witnesses::ask_witnesses;
+use crate::audit::{AuditAction, AuditLog, AuditRecord};
 use crate::error::NodeError;
+use crate::rpc::{RpcClient, WitnessQuery, WitnessedRetraction};
 use crate::wall_clock::get_unix_seconds;
 
 /// Each reads its whole audit record.
@@ -22,46 +22,39 @@ const MAX_QUERIED_RANGE_COUNT: usize = 8192;
 const MAX_WITNESSED_RETRACTION_COUNT: usize = 3000;
 
 /// The file name and the time of arrival of each change.
-pub(crate) type Receipts = BTreeMap<FileChange, (String, u64)>;
+pub(crate) type Arrivals = BTreeMap<FileChange, (String, u64)>;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct WitnessedRetraction {
-    file_id: FileId,
-    name: String,
-    share_age_seconds: u64,
-    retraction_age_seconds: u64,
-}
-
-pub(crate) async fn read_receipts(control: &Control, author_ids: &BTreeSet<DeviceId>) -> Result<Receipts, NodeError> {
-    let (mut receipts, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !author_ids.is_empty()));
-    while let Some(cursor) = next_cursor {
-        let records;
-        (records, next_cursor) = control.read_audit_page(cursor).await?;
-        for record in records.into_iter().filter(|record| author_ids.contains(&record.device_id)) {
-            if let (AuditAction::Share | AuditAction::Retract, Some(file_id)) = (record.action, record.file_id) {
-                let change = FileChange {
-                    author: record.device_id,
-                    file_id,
-                    is_retraction: record.action == AuditAction::Retract,
-                };
-                receipts.entry(change).or_insert((record.file_name.unwrap_or_default(), record.recorded_at));
-            }
+pub(crate) async fn read_arrivals(
+    audit_log: &Arc<AuditLog>,
+    author_ids: &BTreeSet<DeviceId>,
+) -> Result<Arrivals, NodeError> {
+    let mut arrivals = BTreeMap::new();
+    let add_record = |record: AuditRecord| {
+        if let (AuditAction::Share | AuditAction::Retract, Some(file_id)) = (record.action, record.file_id)
+            && author_ids.contains(&record.device_id)
+        {
+            let change =
+                FileChange { author: record.device_id, file_id, is_retraction: record.action == AuditAction::Retract };
+            arrivals.entry(change).or_insert((record.file_name.unwrap_or_default(), record.recorded_at));
         }
+    };
+    if !author_ids.is_empty() {
+        audit_log.visit_records(add_record).await?;
     }
-    Ok(receipts)
+    Ok(arrivals)
 }
 
 /// Returns the latest retractions by `author` of its files in `ranges`, if this device has recorded the share too.
 pub(crate) async fn list_witnessed_retractions(
-    control: &Control,
+    audit_log: &Arc<AuditLog>,
     author: DeviceId,
     ranges: &ShareRanges,
 ) -> Result<Vec<WitnessedRetraction>, NodeError> {
-    let (receipts, now) = (read_receipts(control, &BTreeSet::from([author])).await?, get_unix_seconds());
+    let (arrivals, now) = (read_arrivals(audit_log, &BTreeSet::from([author])).await?, get_unix_seconds());
     let retractions =
-        receipts.iter().filter(|(change, _)| change.is_retraction && is_in_ranges(change.file_id, author, ranges));
+        arrivals.iter().filter(|(change, _)| change.is_retraction && is_in_ranges(change.file_id, author, ranges));
     let mut retractions = Vec::from_iter(retractions.filter_map(|(change, (_, retracted_at))| {
-        let (name, shared_at) = receipts.get(&FileChange { is_retraction: false, ..*change })?;
+        let (name, shared_at) = arrivals.get(&FileChange { is_retraction: false, ..*change })?;
         Some(WitnessedRetraction {
             file_id: change.file_id,
             name: name.clone(),
@@ -80,13 +73,13 @@ fn is_in_ranges(file_id: FileId, sharer_id: DeviceId, ranges: &ShareRanges) -> b
 
 /// Adds the files that `author_ids` have shared and retracted before this device listed them. The time of the share
 /// decides whether an undone retraction lists the file, so a file is omitted unless both changes pass [`select_time`].
-pub(crate) async fn add_witnessed_receipts(
-    control: &Control,
+pub(crate) async fn add_witnessed_arrivals(
+    rpc: &RpcClient,
     author_ids: &BTreeSet<DeviceId>,
     max_age: Duration,
-    receipts: &mut Receipts,
+    arrivals: &mut Arrivals,
 ) {
-    let witness_ids: BTreeSet<_> = control.read_replica(|replica| {
+    let witness_ids: BTreeSet<_> = rpc.replica().read_replica(|replica| {
         let is_witness = |id: &DeviceId| {
             !author_ids.contains(id)
                 && replica.log().may_receive_keys(*id)
@@ -95,8 +88,8 @@ pub(crate) async fn add_witnessed_receipts(
         replica.log().iter_current_device_ids().filter(is_witness).collect()
     });
     for &author in author_ids {
-        let known_ids = receipts.keys().map(|change| change.file_id);
-        let ranges = control.read_log(|log| log.list_unidentified_retractions(author, known_ids));
+        let known_ids = arrivals.keys().map(|change| change.file_id);
+        let ranges = rpc.replica().read_log(|log| log.list_unidentified_retractions(author, known_ids));
         let ranges = ShareRanges::from_iter(ranges.as_slice().iter().copied().take(MAX_QUERIED_RANGE_COUNT));
         if ranges.as_slice().is_empty() {
             continue;
@@ -104,7 +97,7 @@ pub(crate) async fn add_witnessed_receipts(
         let query = WitnessQuery::Retractions { device_id: author, ranges: ranges.clone() };
         // For each file, the name and each witness's times of the share and of the retraction, by this device's clock.
         let mut files = BTreeMap::<FileId, (String, BTreeMap<DeviceId, [u64; 2]>)>::new();
-        ask_witnesses(control, witness_ids.clone(), MAX_WITNESS_COUNT, query, |witness_id, answer| {
+        ask_witnesses(rpc, witness_ids.clone(), MAX_WITNESS_COUNT, query, |witness_id, answer| {
             let now = get_unix_seconds();
             for file in answer.retractions.into_iter().filter(|file| is_in_ranges(file.file_id, author, &ranges)) {
                 let times = [file.share_age_seconds, file.retraction_age_seconds].map(|age| now.saturating_sub(age));
@@ -118,7 +111,7 @@ pub(crate) async fn add_witnessed_receipts(
             let times = [0, 1].map(|index| select_time(reports.values().map(|times| times[index]).collect(), min_time));
             let [Some(shared_at), Some(retracted_at)] = times else { continue };
             for (is_retraction, time) in [(false, shared_at), (true, retracted_at)] {
-                receipts.entry(FileChange { author, file_id, is_retraction }).or_insert((name.clone(), time));
+                arrivals.entry(FileChange { author, file_id, is_retraction }).or_insert((name.clone(), time));
             }
         }
     }

@@ -9,10 +9,9 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_proto::sync::Presence;
 use tokio::time::Instant;
 
-use super::{Request, send_request};
-use crate::control::Control;
 use crate::error::NodeError;
-use crate::transport::{Transport, UploadStream};
+use crate::rpc::{RetentionRequest, RpcClient};
+use crate::transport::UploadStream;
 
 /// A dial that fails sooner is cheap to repeat.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,27 +20,30 @@ const SKIP_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(super) struct Dialer {
-    control: Control,
-    transport: Transport,
+    rpc: RpcClient,
     timeout_times: Arc<Mutex<BTreeMap<DeviceId, Instant>>>,
 }
 
 impl Dialer {
-    pub fn new(control: Control, transport: Transport) -> Self {
-        Self { control, transport, timeout_times: Arc::default() }
+    pub fn new(rpc: RpcClient) -> Self {
+        Self { rpc, timeout_times: Arc::default() }
     }
 
-    pub async fn send_request(&self, device_id: DeviceId, request: Request) -> Result<UploadStream, NodeError> {
+    pub async fn send_request(
+        &self,
+        device_id: DeviceId,
+        request: RetentionRequest,
+    ) -> Result<UploadStream, NodeError> {
         let has_timed_out =
             self.timeout_times.lock().get(&device_id).is_some_and(|time| time.elapsed() < SKIP_DURATION);
         if has_timed_out
-            && self.control.read_replica(|replica| replica.synchronizer().get_presence(device_id))
+            && self.rpc.replica().read_replica(|replica| replica.synchronizer().get_presence(device_id))
                 != Presence::Reachable
         {
             return Err(NodeError::other(format!("a dial of device {device_id} has just timed out")));
         }
         let start_time = Instant::now();
-        let result = send_request(&self.transport, device_id, request).await;
+        let result = self.rpc.open_stream(device_id, request).await;
         if result.is_err() && start_time.elapsed() >= MIN_TIMEOUT {
             self.timeout_times.lock().insert(device_id, Instant::now());
         }

@@ -1,11 +1,10 @@
-//! Recovery: a device that has the key of a retracted file reads it from the devices that keep it for its grace period.
+//! Retracted files in their grace period, which the log has dropped and their holders still keep.
 //!
-//! The log has dropped the entries of such a file and lists only some of its holders, so the `search` asks every device.
-//! The `server` answers with the entries that it has kept, and later with the pieces. Each connection carries one
-//! [`Request`], outside any link. Release 3583b36 closes it without an answer.
+//! [`Retention`] keeps their pins on two machines, and answers a [`RetentionRequest`] on each stream. A recovery reads such
+//! a file again: [`RecoverySearch`] asks every device for the entries that it has kept, because the log lists only some
+//! holders. [`Witnesses`] finds the IDs of these files, and the times of their retractions, in audit records.
 //!
 //! Invariant: the swarm never serves a retracted file, and a recovering device stores none of its pieces.
-//! `replication` keeps its pins on two machines.
 
 mod arrival_times;
 mod dialer;
@@ -21,25 +20,25 @@ mod witnesses;
 
 use std::time::Duration;
 
-use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileRef, FileState, Log, VerifiedEntry};
-use serde::{Deserialize, Serialize};
+use reelswarm_crypto::FileId;
+use reelswarm_log::{FileState, Log, VerifiedEntry};
 use serde_bytes::{ByteBuf, Bytes};
 
-pub(crate) use self::arrival_times::{Receipts, add_witnessed_receipts, read_receipts};
+pub(crate) use self::arrival_times::{Arrivals, add_witnessed_arrivals, read_arrivals};
 pub(crate) use self::pin_search::{list_recoverable_pins, resolve_references};
 pub(crate) use self::pinned_files::{identify_pins, remove_expired_files};
-pub(crate) use self::recent_retractions::RetractionCache;
 pub(crate) use self::replication::run_retained_pin_replication;
-pub(crate) use self::search::{Recovery, RecoverySearch};
+pub(crate) use self::search::RecoverySearch;
 pub(crate) use self::server::run_recovery_server;
 pub use self::views::RecoverableFile;
-pub(crate) use self::witnesses::{WitnessQuery, answer_witness_query};
-use crate::control::Control;
+pub use self::witnesses::Witnesses;
+use crate::copies::Copies;
 use crate::data_directory::EntryList;
 use crate::error::NodeError;
-use crate::rpc::run_step;
-use crate::transport::{Transport, UploadStream};
+use crate::replica::ReplicaHandle;
+use crate::rpc::{RpcClient, run_step};
+use crate::transfer::PieceSender;
+use crate::transport::UploadStream;
 
 /// Fits into one message of an [`UploadStream`].
 const CHUNK_BYTES: usize = 8000;
@@ -48,18 +47,19 @@ const MAX_ENTRY_LIST_BYTES: usize = 4_000_000;
 /// The encoded length of an entry.
 const ENTRY_PREFIX_BYTES: usize = 3;
 
-#[derive(Serialize, Deserialize)]
-enum Request {
-    /// Asks for the copies that match a selector, or else for all pinned ones. The reply is a [`HeldFile`] for each, and
-    /// then `None`.
-    Find(Option<String>),
-    /// The reply is the pieces from `first_index` on.
-    Read { file_id: FileId, first_index: u32 },
-    /// A [`HeldFile`] follows, which `holders` are to pin. The receiver replies with the index of its first missing piece,
-    /// receives the rest, and confirms its pin with an empty message.
-    Pin { holders: Vec<DeviceId>, should_reread: bool },
-    /// The sender has lost its pinned copy. An empty message confirms that two machines have pins without it.
-    ReportLoss(FileRef),
+/// Repairs, hands over and serves the copies of retracted files.
+#[derive(Clone)]
+pub(crate) struct Retention {
+    replica: ReplicaHandle,
+    rpc: RpcClient,
+    copies: Copies,
+    piece_sender: PieceSender,
+}
+
+impl Retention {
+    pub(crate) fn new(rpc: RpcClient, copies: Copies, piece_sender: PieceSender) -> Self {
+        Self { replica: rpc.replica().clone(), rpc, copies, piece_sender }
+    }
 }
 
 struct HeldFile {
@@ -69,8 +69,8 @@ struct HeldFile {
 
 impl HeldFile {
     /// Returns `None` unless this device's copy of `file_id` is in its grace period.
-    fn load(control: &Control, file_id: FileId) -> Option<Self> {
-        control.read_replica(|replica| {
+    fn load(replica: &ReplicaHandle, file_id: FileId) -> Option<Self> {
+        replica.read_replica(|replica| {
             let (mut entries, mut total_bytes) = (replica.list_recovery_entries(file_id)?, 0);
             entries.sort_by_key(VerifiedEntry::kind);
             entries.retain(|entry| {
@@ -111,20 +111,4 @@ impl HeldFile {
 /// Whether all of `entries` concern `file_id`, and `log` agrees that it is retracted.
 fn is_retracted_file(log: &Log, file_id: FileId, entries: &[VerifiedEntry]) -> bool {
     entries.iter().all(|entry| entry.file_id() == Some(file_id)) && log.get_file_state(file_id) == FileState::Retracted
-}
-
-async fn send_request(transport: &Transport, holder: DeviceId, request: Request) -> Result<UploadStream, NodeError> {
-    let mut stream = run_step(transport.open_upload(holder)).await?;
-    run_step(stream.write_message(request)).await?;
-    Ok(stream)
-}
-
-/// Returns a stream on which `holder` sends the pieces of the retracted `file_id`, from `first_index` on.
-pub(crate) async fn request_pieces(
-    transport: &Transport,
-    holder: DeviceId,
-    file_id: FileId,
-    first_index: u32,
-) -> Result<UploadStream, NodeError> {
-    send_request(transport, holder, Request::Read { file_id, first_index }).await
 }

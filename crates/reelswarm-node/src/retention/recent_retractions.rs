@@ -7,8 +7,8 @@ use std::time::Duration;
 use reelswarm_crypto::FileId;
 use reelswarm_log::FileRef;
 
-use crate::audit::AuditAction;
-use crate::control::Control;
+use super::Witnesses;
+use crate::audit::{AuditAction, AuditRecord};
 use crate::error::NodeError;
 use crate::wall_clock::get_unix_seconds;
 
@@ -26,32 +26,34 @@ pub(crate) fn has_expired_since_contact(age_seconds: u64, grace_period: Duration
     seconds_since_expiry.is_some_and(|seconds| seconds <= contact_age.as_secs().saturating_add(1))
 }
 
-impl Control {
+impl Witnesses {
     /// Returns the seconds since the latest retraction of each of `file_refs` arrived, if the audit record has one.
     pub(crate) async fn read_retraction_ages(
         &self,
         file_refs: &BTreeSet<FileRef>,
     ) -> Result<BTreeMap<FileId, u64>, NodeError> {
         let now = get_unix_seconds();
-        let (mut ages, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !file_refs.is_empty()));
-        while let Some(cursor) = next_cursor {
-            let records;
-            (records, next_cursor) = self.read_audit_page(cursor).await?;
-            for record in records.into_iter().filter(|record| record.action == AuditAction::Retract) {
-                if let Some(file_id) = record.file_id.filter(|&id| file_refs.contains(&FileRef::new(id))) {
-                    ages.insert(file_id, now.saturating_sub(record.recorded_at));
-                }
-            }
+        let mut ages = BTreeMap::new();
+        let add_record = |record: AuditRecord| {
+            let is_selected =
+                |id: &FileId| record.action == AuditAction::Retract && file_refs.contains(&FileRef::new(*id));
+            ages.extend(
+                record.file_id.filter(is_selected).map(|file_id| (file_id, now.saturating_sub(record.recorded_at))),
+            );
+        };
+        if !file_refs.is_empty() {
+            self.audit_log.visit_records(add_record).await?;
         }
         Ok(ages)
     }
 
     /// Returns the files whose retractions this device has recorded within its grace period.
     pub(crate) async fn list_recent_retractions(&self) -> Result<BTreeSet<FileId>, NodeError> {
-        let min_time = get_unix_seconds().saturating_sub(self.read_replica(|replica| replica.grace_period().as_secs()));
-        let mut cache = self.0.removals.retractions.lock().await;
+        let min_time =
+            get_unix_seconds().saturating_sub(self.replica.read_replica(|replica| replica.grace_period().as_secs()));
+        let mut cache = self.retractions.lock().await;
         loop {
-            let (records, next_cursor) = self.read_audit_page(cache.cursor).await?;
+            let (records, next_cursor) = self.audit_log.read_page(cache.cursor).await?;
             let retractions = records.iter().filter(|record| record.action == AuditAction::Retract);
             cache
                 .unix_seconds_by_file

@@ -3,35 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
 use reelswarm_log::{EntryKind, VerifiedEntry};
 use reelswarm_proto::replica;
 use tokio::time::timeout;
 
 use super::views::RecoverableFile;
-use super::{HeldFile, Request, is_retracted_file, send_request};
+use super::{HeldFile, is_retracted_file};
 use crate::blocking::run_blocking;
-use crate::catalog::{CandidateKind, is_candidate, select_candidate};
-use crate::control::Control;
+use crate::catalog::{CandidateKind, NamedDevice, is_candidate, name_devices, select_candidate};
 use crate::error::{ErrorKind, NodeError};
-use crate::fleet::{NamedDevice, name_devices};
-use crate::rpc::{Survey, run_survey};
-use crate::transport::Transport;
+use crate::replica::ReplicaHandle;
+use crate::rpc::{RetentionRequest, RpcClient};
+use crate::transfer::Recovery;
 
 /// For one device's whole answer, which has tens of thousands of files on a storage device. The part that has arrived counts.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const RECOVERABLE_FILES: CandidateKind =
     CandidateKind { noun: "recoverable file", list_command: "recover", error_kind: ErrorKind::UnknownFile };
-
-/// What is needed to decrypt one retracted file.
-pub(crate) struct Recovery {
-    pub file: replica::RecoverableFile,
-    pub file_key: FileKey,
-    pub share: Option<VerifiedEntry>,
-    /// The other devices that have a copy, in the order of their answers.
-    pub holders: Vec<DeviceId>,
-}
 
 /// The answers of one or more holders about one file.
 pub(crate) struct Finding {
@@ -44,9 +33,14 @@ pub(crate) struct Finding {
 
 impl Finding {
     /// Returns `None` unless the local log agrees that the file is retracted.
-    fn new(control: &Control, holder: DeviceId, entries: &[VerifiedEntry], grace_period: Duration) -> Option<Self> {
+    fn new(
+        replica: &ReplicaHandle,
+        holder: DeviceId,
+        entries: &[VerifiedEntry],
+        grace_period: Duration,
+    ) -> Option<Self> {
         let file = replica::RecoverableFile::from_entries(entries, grace_period)?;
-        control.read_replica(|replica| {
+        replica.read_replica(|replica| {
             is_retracted_file(replica.log(), file.file_id, entries).then(|| Self {
                 file_key: replica.recover_file_key(entries),
                 entries: entries.to_vec(),
@@ -59,8 +53,7 @@ impl Finding {
 }
 
 pub(crate) struct RecoverySearch {
-    control: Control,
-    transport: Transport,
+    rpc: RpcClient,
     /// Whether only this device's own copies count.
     is_local: bool,
     selector: Option<String>,
@@ -70,15 +63,15 @@ pub(crate) struct RecoverySearch {
 }
 
 impl RecoverySearch {
-    pub fn new(control: Control, transport: Transport, is_local: bool) -> Self {
-        Self { control, transport, is_local, selector: None, findings: BTreeMap::new(), silent_ids: Vec::new() }
+    pub fn new(rpc: RpcClient, is_local: bool) -> Self {
+        Self { rpc, is_local, selector: None, findings: BTreeMap::new(), silent_ids: Vec::new() }
     }
 
     /// Returns the files that this device keeps, and those of other devices for which it has the key. The text is
     /// a warning that the list may be incomplete.
     pub async fn list_files(mut self) -> (Vec<RecoverableFile>, Option<String>) {
         self.ask_devices().await;
-        let (own_id, warning) = (self.control.device_id(), self.describe_silence());
+        let (own_id, warning) = (self.rpc.replica().device_id(), self.describe_silence());
         let files =
             self.findings.into_values().filter_map(|Finding { file, file_key, holders, is_unconfirmed, .. }| {
                 let is_local = holders.contains(&own_id);
@@ -101,7 +94,7 @@ impl RecoverySearch {
     }
 
     fn describe_silence(&self) -> Option<String> {
-        self.control.read_log(|log| {
+        self.rpc.replica().read_log(|log| {
             let mut devices = Vec::from_iter(self.silent_ids.iter().map(|&id| NamedDevice::new(log, id)));
             devices.sort();
             (!devices.is_empty()).then(|| {
@@ -131,7 +124,7 @@ impl RecoverySearch {
             );
             NodeError::new(ErrorKind::NotPermitted, message)
         })?;
-        holders.retain(|&holder| holder != self.control.device_id());
+        holders.retain(|&holder| holder != self.rpc.replica().device_id());
         let share = entries.into_iter().find(|entry| entry.kind() == EntryKind::Share);
         Ok(Recovery { file, file_key, share, holders })
     }
@@ -162,43 +155,37 @@ impl RecoverySearch {
     }
 
     async fn ask_devices(&mut self) {
-        let control = self.control.clone();
+        let rpc = self.rpc.clone();
         let selector = self.selector.clone();
-        let list_local_findings = move || Ok::<_, NodeError>(list_local_findings(&control, selector.as_deref()));
-        self.record_answer((run_blocking(list_local_findings).await.unwrap_or_default(), None));
+        let list_local_findings = move || Ok::<_, NodeError>(list_local_findings(rpc.replica(), selector.as_deref()));
+        self.add_findings(run_blocking(list_local_findings).await.unwrap_or_default());
         if !self.is_local {
-            let control = self.control.clone();
-            let mut device_ids = control.list_current_devices();
+            let rpc = self.rpc.clone();
+            let mut device_ids = rpc.replica().list_current_devices();
             // A device whose daemon has never run has no copy.
-            device_ids
-                .retain(|&id| id != control.device_id() && control.get_group_view().get_device_info(id).is_some());
-            run_survey(&control, self, device_ids).await;
+            device_ids.retain(|&id| {
+                id != rpc.replica().device_id() && rpc.replica().get_group_view().get_device_info(id).is_some()
+            });
+            let (rpc, selector) = (&rpc, &self.selector.clone());
+            let create_request = |holder| {
+                Some(async move {
+                    let mut findings = Vec::new();
+                    let result =
+                        timeout(ANSWER_TIMEOUT, ask_holder(rpc, holder, selector.clone(), &mut findings)).await;
+                    tracing::debug!(%holder, ?result, file_count = findings.len(), "asked for recoverable files");
+                    (findings, matches!(result, Ok(Ok(()))))
+                })
+            };
+            // Any further device may have another file of the same name, or the intact pieces that the others lack.
+            let mut survey = rpc.start_survey(device_ids);
+            while let Some((holder, (findings, is_complete))) = survey.receive_answer(create_request).await {
+                self.silent_ids.extend((!is_complete).then_some(holder));
+                self.add_findings(findings);
+            }
         }
     }
-}
 
-impl Survey for RecoverySearch {
-    /// With the device, unless its answer is complete.
-    type Answer = (Vec<Finding>, Option<DeviceId>);
-
-    /// Any further device may have another file of the same name, or the intact pieces that the others lack.
-    fn is_complete(&self) -> bool {
-        false
-    }
-
-    fn create_request(&self, holder: DeviceId) -> Option<BoxFuture<'static, Self::Answer>> {
-        let (control, transport, selector) = (self.control.clone(), self.transport.clone(), self.selector.clone());
-        Some(Box::pin(async move {
-            let mut findings = Vec::new();
-            let result =
-                timeout(ANSWER_TIMEOUT, ask_holder(&control, &transport, holder, selector, &mut findings)).await;
-            tracing::debug!(%holder, ?result, file_count = findings.len(), "asked for recoverable files");
-            (findings, (!matches!(result, Ok(Ok(())))).then_some(holder))
-        }))
-    }
-
-    fn record_answer(&mut self, (findings, silent_id): Self::Answer) {
-        self.silent_ids.extend(silent_id);
+    fn add_findings(&mut self, findings: Vec<Finding>) {
         for mut finding in findings {
             let Some(known) = self.findings.get_mut(&finding.file.file_id) else {
                 self.findings.insert(finding.file.file_id, finding);
@@ -218,29 +205,27 @@ fn is_selected(file: &replica::RecoverableFile, selector: Option<&str>) -> bool 
     selector.is_none_or(|selector| is_candidate(file.file_id, &file.name, selector))
 }
 
-fn list_local_findings(control: &Control, selector: Option<&str>) -> Vec<Finding> {
-    let files = control.read_replica(|replica| replica.list_recoverable_files());
+fn list_local_findings(replica: &ReplicaHandle, selector: Option<&str>) -> Vec<Finding> {
+    let files = replica.read_replica(|replica| replica.list_recoverable_files());
     let findings = files.into_iter().filter(|file| is_selected(file, selector)).filter_map(|file| {
-        let entries = control.read_replica(|replica| replica.list_recovery_entries(file.file_id))?;
-        Finding::new(control, control.device_id(), &entries, file.remaining_grace_period)
+        let entries = replica.read_replica(|replica| replica.list_recovery_entries(file.file_id))?;
+        Finding::new(replica, replica.device_id(), &entries, file.remaining_grace_period)
     });
     findings.collect()
 }
 
 pub(crate) async fn ask_holder(
-    control: &Control,
-    transport: &Transport,
+    rpc: &RpcClient,
     holder: DeviceId,
     selector: Option<String>,
     findings: &mut Vec<Finding>,
 ) -> Result<(), NodeError> {
-    let mut stream = send_request(transport, holder, Request::Find(selector.clone())).await?;
+    let mut stream = rpc.open_stream(holder, RetentionRequest::Find(selector.clone())).await?;
     while let Some(HeldFile { remaining_grace_period, entries }) = HeldFile::read_from(&mut stream).await? {
-        let control = control.clone();
+        let rpc = rpc.clone();
         let finding = run_blocking(move || {
-            let group_id = control.read_log(|log| log.group_id());
-            let entries = entries.verify(group_id).map_err(NodeError::other)?;
-            Ok::<_, NodeError>(Finding::new(&control, holder, &entries, remaining_grace_period))
+            let entries = entries.verify(rpc.replica().group_id()).map_err(NodeError::other)?;
+            Ok::<_, NodeError>(Finding::new(rpc.replica(), holder, &entries, remaining_grace_period))
         });
         findings.extend(finding.await?.filter(|finding| is_selected(&finding.file, selector.as_deref())));
     }

@@ -1,58 +1,114 @@
-//! Invitation tokens, and the requests that a device may send to a peer that does not count it as a member.
+//! The requests that a device can send on a guest connection, which carries one request and its reply.
+//!
+//! To add one, append it to `define_messages!`, implement [`Request`], and register a handler with the router.
 
+use std::any::TypeId;
 use std::collections::BTreeSet;
-use std::io;
+use std::time::Duration;
 
-use reelswarm_crypto::{DeviceId, FileId, SigningKey};
-use reelswarm_log::{GroupId, Invitation, JoinRequest, TokenId};
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::FileRef;
+use reelswarm_log::{JoinRequest, TokenId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::payloads::{HealthReport, InventoryPage, WitnessAnswer, WitnessQuery};
 use crate::data_directory::{EntryList, Record};
 use crate::error::NodeError;
-use crate::removal::InventoryPage;
-use crate::retention::WitnessQuery;
-use crate::transport::request_as_guest;
+
+/// Covers the three round trips of a request on a congested link.
+const CONGESTED_TIMEOUT: Duration = Duration::from_secs(6);
 
 pub(crate) type TokenSecret = [u8; 16];
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Token {
-    pub group_id: GroupId,
-    /// The joiner reveals `secret` only to a TLS peer that proves this key.
-    pub inviter: DeviceId,
-    pub inviter_addresses: Vec<String>,
-    pub invitation: Invitation,
-    pub secret: TokenSecret,
+/// Who may send a request. The text is the reason that other senders get.
+#[derive(Clone, Copy)]
+pub(crate) enum Access {
+    /// Any holder of a key. The handler decides what the sender may learn.
+    Anyone,
+    /// A current device, if the receiver is not removed either.
+    CurrentDevice(&'static str),
+    AdminDevice(&'static str),
 }
 
-impl Record for Token {
-    const TYPE_NAME: &'static str = "invite";
+/// After an error the peer may or may not have acted on a request, so every request can be sent again.
+pub(crate) trait Request: Into<GuestMessage> + TryFrom<GuestMessage> + Send + 'static {
+    type Reply: Serialize + DeserializeOwned + Send;
+    /// The [`Record::TYPE_NAME`] of the reply.
+    const REPLY_TYPE_NAME: &'static str = "guest-reply";
+    const ACCESS: Access;
+    /// Without one, the timeouts of the transport apply, so that a busy device does not count as silent.
+    const TIMEOUT: Option<Duration> = None;
+
+    /// Encodes the reply to a sender that lacks [`Self::ACCESS`].
+    fn encode_refusal(error: NodeError) -> Vec<u8> {
+        Reply::<Self>(Err(error)).encode()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum GuestMessage {
-    /// Redeems a token. The reply holds the joiner's admission chain and its contacts.
-    Join { secret: TokenSecret, request: Box<JoinRequest>, site: String },
-    /// Presents the sender's admission chain, `DeviceInfo` and any reinstatement. The reply proves its removal, or is empty.
-    Present(EntryList),
-    /// Tests reachability. The reply is empty.
+#[serde(bound = "")]
+pub(crate) struct Reply<R: Request>(pub Result<R::Reply, NodeError>);
+
+impl<R: Request> Record for Reply<R> {
+    const TYPE_NAME: &'static str = R::REPLY_TYPE_NAME;
+}
+
+/// The form in which every release refuses a request that it cannot decode.
+pub(crate) type GuestReply = Reply<Ping>;
+
+/// Each variant has the name of its request type, and contains the request unless that is a unit struct.
+macro_rules! define_messages {
+    (@request $unit:ident) => { $unit };
+    (@request $variant:ident $binding:ident) => { $binding };
+    ($($variant:ident $(($binding:ident: $request:ty))?,)*) => {
+        /// The encoding of every request. The index of a variant never changes.
+        #[derive(Serialize, Deserialize)]
+        pub(crate) enum GuestMessage {
+            $($variant $(($request))?),*
+        }
+
+        impl GuestMessage {
+            pub(super) const REQUEST_TYPES: &[TypeId] = &[$(TypeId::of::<$variant>()),*];
+
+            pub(super) fn get_request_type(&self) -> TypeId {
+                match self {
+                    $(Self::$variant { .. } => TypeId::of::<$variant>()),*
+                }
+            }
+        }
+
+        $(
+            impl From<$variant> for GuestMessage {
+                fn from(define_messages!(@request $variant $($binding)?): $variant) -> Self {
+                    Self::$variant $(($binding))?
+                }
+            }
+
+            impl TryFrom<GuestMessage> for $variant {
+                type Error = ();
+
+                fn try_from(message: GuestMessage) -> Result<Self, ()> {
+                    let GuestMessage::$variant $(($binding))? = message else { return Err(()) };
+                    Ok(define_messages!(@request $variant $($binding)?))
+                }
+            }
+        )*
+    };
+}
+
+define_messages! {
+    Join(request: Join),
+    Present(request: Present),
     Ping,
-    /// Asks which of these files the receiver holds. Only a current device gets a positive [`CopyReply`].
-    QueryCopies(Vec<FileId>),
-    /// The reply proves that the sender's removal was undone, or is empty.
+    QueryCopies(request: QueryCopies),
     QueryReinstatement,
-    /// Only for current devices. The reply is the admission chain of the device that used the token, or empty.
-    FindRedeemer(TokenId),
-    /// The reply has the receiver's wire version and, for an admin's device, the state of its store.
+    FindRedeemer(request: FindRedeemer),
     QueryHealth,
-    /// Only for an admin's device. The reply is one page of the receiver's copies.
-    QueryInventory { removal_proof: EntryList, previous_id: Option<FileId> },
-    /// From a removed device to an admin's. The reply says whether that needs further pages.
-    ReportInventory(InventoryPage),
-    /// Only for an admin's device, which is checking a removal. The reply lists the targets of other admins.
-    AnnounceRemoval { target_ids: BTreeSet<DeviceId>, is_withdrawn: bool },
-    /// Only for current devices. The reply has what the receiver has seen and the log does not keep.
-    QueryWitness(WitnessQuery),
+    QueryInventory(request: QueryInventory),
+    ReportInventory(request: ReportInventory),
+    AnnounceRemoval(request: AnnounceRemoval),
+    QueryWitness(request: QueryWitness),
 }
 
 impl Record for GuestMessage {
@@ -67,48 +123,166 @@ impl Record for PaddedMessage {
     const TYPE_NAME: &'static str = GuestMessage::TYPE_NAME;
 }
 
-pub(crate) type GuestReply = Result<EntryList, NodeError>;
-
-impl Record for GuestReply {
-    const TYPE_NAME: &'static str = "guest-reply";
+/// Redeems a token.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub secret: TokenSecret,
+    pub request: Box<JoinRequest>,
+    pub site: String,
 }
 
-pub(crate) type CopyReply = Result<Vec<bool>, NodeError>;
-
-impl Record for CopyReply {
-    const TYPE_NAME: &'static str = "copy-reply";
+impl Request for Join {
+    /// The joiner's admission chain and its contacts.
+    type Reply = EntryList;
+    const ACCESS: Access = Access::Anyone;
 }
 
-impl GuestMessage {
-    /// After an I/O error the peer may or may not have acted on the message. Every message may be sent again.
-    pub async fn send(&self, signing_key: &SigningKey, peer: DeviceId, addresses: &[String]) -> io::Result<GuestReply> {
-        decode_reply(request_as_guest(signing_key, addresses, peer, &self.encode()).await?)
+/// Presents the sender's admission chain, `DeviceInfo` and any reinstatement.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Present(pub EntryList);
+
+impl Request for Present {
+    /// Proves the sender's removal, or is empty.
+    type Reply = EntryList;
+    const ACCESS: Access = Access::Anyone;
+}
+
+/// Tests reachability.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+impl Request for Ping {
+    /// Empty.
+    type Reply = EntryList;
+    const ACCESS: Access = Access::Anyone;
+}
+
+/// Asks which of these files the receiver holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryCopies(pub Vec<FileId>);
+
+impl Request for QueryCopies {
+    type Reply = Vec<bool>;
+    const REPLY_TYPE_NAME: &'static str = "copy-reply";
+    const ACCESS: Access = Access::CurrentDevice("only current devices exchange their holdings");
+
+    fn encode_refusal(error: NodeError) -> Vec<u8> {
+        Ping::encode_refusal(error)
     }
 }
 
-pub(crate) fn decode_reply<R: Record>(reply: Vec<u8>) -> io::Result<R> {
-    R::decode(&reply).map_err(|error| io::Error::other(format!("cannot decode the reply: {error}")))
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryReinstatement;
+
+impl Request for QueryReinstatement {
+    /// Proves that the sender's removal was undone, or is empty.
+    type Reply = EntryList;
+    const ACCESS: Access = Access::Anyone;
+}
+
+/// Only a current device gets an answer, also from a removed one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindRedeemer(pub TokenId);
+
+impl Request for FindRedeemer {
+    /// The admission chain of the device that used the token, or empty.
+    type Reply = EntryList;
+    const ACCESS: Access = Access::Anyone;
+    const TIMEOUT: Option<Duration> = Some(Duration::from_secs(3));
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryHealth;
+
+impl Request for QueryHealth {
+    type Reply = HealthReport;
+    const ACCESS: Access = Access::Anyone;
+    /// Also covers the receiver's check of its store.
+    const TIMEOUT: Option<Duration> = Some(CONGESTED_TIMEOUT);
+}
+
+/// Asks for the page of the receiver's copies that follows `previous_id`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryInventory {
+    pub removal_proof: EntryList,
+    pub previous_id: Option<FileId>,
+}
+
+impl Request for QueryInventory {
+    type Reply = InventoryPage;
+    const REPLY_TYPE_NAME: &'static str = "inventory-reply";
+    const ACCESS: Access = Access::AdminDevice("only an admin's device receives an inventory");
+    const TIMEOUT: Option<Duration> = Some(CONGESTED_TIMEOUT);
+}
+
+/// From a removed device to an admin's.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportInventory(pub InventoryPage);
+
+impl Request for ReportInventory {
+    /// Whether the receiver needs further pages.
+    type Reply = bool;
+    const REPLY_TYPE_NAME: &'static str = "inventory-report-reply";
+    const ACCESS: Access = Access::Anyone;
+}
+
+/// The sender is checking the removal of `target_ids`, or has refused it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AnnounceRemoval {
+    pub target_ids: BTreeSet<DeviceId>,
+    pub is_withdrawn: bool,
+}
+
+impl Request for AnnounceRemoval {
+    /// The devices that other admins are removing, and the receiver if it is removed.
+    type Reply = BTreeSet<DeviceId>;
+    const REPLY_TYPE_NAME: &'static str = "removal-announcement-reply";
+    const ACCESS: Access = Access::AdminDevice("only an admin's device announces a removal");
+    const TIMEOUT: Option<Duration> = Some(CONGESTED_TIMEOUT);
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryWitness(pub WitnessQuery);
+
+impl Request for QueryWitness {
+    type Reply = WitnessAnswer;
+    const REPLY_TYPE_NAME: &'static str = "witness-reply";
+    const ACCESS: Access = Access::CurrentDevice("only current devices exchange their records");
+}
+
+/// The first message of a stream between current devices, which concerns retracted files.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RetentionRequest {
+    /// Asks for the copies that match a selector, or else for all pinned ones. The reply is a `HeldFile` for each, and
+    /// then `None`.
+    Find(Option<String>),
+    /// The reply is the pieces from `first_index` on.
+    Read { file_id: FileId, first_index: u32 },
+    /// A `HeldFile` follows, which `holders` are to pin. The receiver replies with the index of its first missing piece,
+    /// receives the rest, and confirms its pin with an empty message.
+    Pin { holders: Vec<DeviceId>, should_reread: bool },
+    /// The sender has lost its pinned copy. An empty message confirms that two machines have pins without it.
+    ReportLoss(FileRef),
 }
 
 #[cfg(test)]
 mod tests {
-    use reelswarm_crypto::AgreementKey;
-    use reelswarm_log::Role;
+    use reelswarm_crypto::{AgreementKey, SigningKey};
+    use reelswarm_log::{GroupId, Invitation, Role};
 
     use super::*;
     use crate::data_directory::fuzz_record;
 
     #[test]
-    fn corrupt_tokens_messages_and_replies_are_refused() {
+    fn corrupt_messages_and_replies_are_refused() {
         let (signing_key, agreement_key) = (SigningKey::from_secret([1; 32]), AgreementKey::from_secret([2; 32]));
         let (group_id, inviter, secret) = (GroupId::from_bytes([3; 32]), signing_key.device_id(), [4; 16]);
         let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
-        let request =
-            JoinRequest::sign(&signing_key, agreement_key.public_key(), group_id, inviter, invitation.clone());
-        fuzz_record(&Token { group_id, inviter, inviter_addresses: vec!["127.0.0.1:7400".into()], invitation, secret });
-        fuzz_record(&GuestMessage::Join { secret, request: Box::new(request), site: "london".into() });
-        fuzz_record(&GuestMessage::QueryCopies(vec![FileId::from_bytes([5; FileId::LENGTH])]));
-        fuzz_record(&CopyReply::Ok(vec![true]));
-        fuzz_record(&GuestReply::Err(NodeError::other("refused")));
+        let request = JoinRequest::sign(&signing_key, agreement_key.public_key(), group_id, inviter, invitation);
+
+        fuzz_record(&GuestMessage::from(Join { secret, request: Box::new(request), site: "london".into() }));
+        fuzz_record(&GuestMessage::from(QueryCopies(vec![FileId::from_bytes([5; FileId::LENGTH])])));
+        fuzz_record(&Reply::<QueryCopies>(Ok(vec![true])));
+        fuzz_record(&Reply::<Ping>(Err(NodeError::other("refused"))));
     }
 }

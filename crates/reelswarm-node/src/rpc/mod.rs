@@ -1,11 +1,27 @@
 //! Requests to other devices, outside the links that the replica and the swarm use.
+//!
+//! [`RpcClient`] sends a typed [`Request`] to one device, or to many in a survey. [`RpcRouter`] checks the sender's access
+//! and calls the handler of the component that answers. Replies with pieces use a stream instead.
 
+mod client;
 mod messages;
 mod path_probe;
-mod piece_stream;
+mod payloads;
+mod router;
+mod stream;
 mod survey;
 
-pub(crate) use self::messages::{CopyReply, GuestMessage, GuestReply, Token, TokenSecret, decode_reply};
-pub(crate) use self::path_probe::{PathFault, diagnose_path};
-pub(crate) use self::piece_stream::{receive_batch, run_commit, run_step, send_pieces};
-pub(crate) use self::survey::{Survey, ping_device, ping_devices, run_survey};
+pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
+pub(crate) use self::messages::{
+    AnnounceRemoval, FindRedeemer, Join, Ping, Present, QueryCopies, QueryHealth, QueryInventory, QueryReinstatement,
+    QueryWitness, ReportInventory, RetentionRequest, TokenSecret,
+};
+#[cfg(test)]
+pub(crate) use self::messages::{GuestMessage, GuestReply, Reply};
+pub(crate) use self::path_probe::PathFault;
+pub use self::payloads::Backlog;
+pub(crate) use self::payloads::{
+    HealthReport, InventoryItem, InventoryPage, StorageReport, WitnessAnswer, WitnessQuery, WitnessedRetraction,
+};
+pub(crate) use self::router::RpcRouter;
+pub(crate) use self::stream::{run_commit, run_step};

@@ -6,8 +6,8 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 use tokio::time::timeout;
 
-use super::messages::{GuestMessage, PaddedMessage};
-use crate::control::Control;
+use super::messages::PaddedMessage;
+use super::{Ping, RpcClient, RpcError, dial_and_request};
 use crate::data_directory::Record;
 use crate::transport::{PeerDirectory, request_as_guest};
 
@@ -29,14 +29,31 @@ pub(crate) enum PathFault {
     LargePacketsDropped,
 }
 
-pub(crate) async fn diagnose_path(control: &Control, peer: DeviceId) -> Result<(), PathFault> {
-    let addresses = &control.locate_peer(peer).unwrap_or_default().addresses;
-    let send_ping = |padding_bytes| async move {
-        let request = PaddedMessage(GuestMessage::Ping, vec![0; padding_bytes]).encode();
-        request_as_guest(&control.0.signing_key, addresses, peer, &request).await
-    };
-    timeout(PING_TIMEOUT, send_ping(0)).await.map_err(|_| PathFault::Timeout)??;
-    // The longer timeout keeps a path that is merely slow from being reported.
-    timeout(2 * PING_TIMEOUT, send_ping(PADDING_BYTES)).await.map_err(|_| PathFault::LargePacketsDropped)??;
-    Ok(())
+impl RpcClient {
+    /// Whether `peer` accepts a new connection.
+    pub(crate) async fn probe_device(&self, peer: DeviceId) -> bool {
+        self.probe_addresses(peer, &self.get_last_addresses(peer)).await
+    }
+
+    /// Dials the configured address, which the log lacks while the device is isolated.
+    pub(crate) async fn probe_own_address(&self) -> bool {
+        self.probe_addresses(self.replica().device_id(), &self.replica().get_addresses()).await
+    }
+
+    async fn probe_addresses(&self, peer: DeviceId, addresses: &[String]) -> bool {
+        let result = timeout(PING_TIMEOUT, dial_and_request(&self.signing_key, peer, addresses, Ping)).await;
+        matches!(result, Ok(Ok(_) | Err(RpcError::Refused(_))))
+    }
+
+    pub(crate) async fn diagnose_path(&self, peer: DeviceId) -> Result<(), PathFault> {
+        let addresses = &self.replica().locate_peer(peer).unwrap_or_default().addresses;
+        let send_ping = |padding_bytes| async move {
+            let request = PaddedMessage(Ping.into(), vec![0; padding_bytes]).encode();
+            request_as_guest(&self.signing_key, addresses, peer, &request).await
+        };
+        timeout(PING_TIMEOUT, send_ping(0)).await.map_err(|_| PathFault::Timeout)??;
+        // The longer timeout keeps a path that is merely slow from being reported.
+        timeout(2 * PING_TIMEOUT, send_ping(PADDING_BYTES)).await.map_err(|_| PathFault::LargePacketsDropped)??;
+        Ok(())
+    }
 }

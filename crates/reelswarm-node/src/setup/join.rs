@@ -4,10 +4,10 @@ use reelswarm_log::{Author, JoinRequest, Keyring, Log};
 
 use super::pending::PendingSetup;
 use super::{Enrollment, NetworkOptions};
-use crate::admission::compute_token_id;
+use crate::admission::{Token, compute_token_id};
 use crate::data_directory::{DataDirectory, DeviceIdentity, Record, save_contacts};
 use crate::error::{ErrorKind, NodeError};
-use crate::rpc::{GuestMessage, Token};
+use crate::rpc::{Join, Present, RpcError, dial_and_request};
 
 /// A joiner that learns of at most this many devices gives its address to the inviter at once. Otherwise the first few
 /// members could not find each other if the inviter stopped before their daemons started.
@@ -29,39 +29,42 @@ pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptio
     })?;
     let setup = PendingSetup::begin(directory, network, &token.secret)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?;
-    let send_message = |message: GuestMessage| {
-        runtime.block_on(message.send(&setup.signing_key, token.inviter, &token.inviter_addresses)).map_err(
-            |error| {
-                NodeError::other(format!(
-                    "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable, \
-                 then run the same command again",
-                    token.inviter_addresses.join(", ")
-                ))
-            },
-        )?
+    let (signing_key, addresses) = (&setup.signing_key, &token.inviter_addresses);
+    let describe_error = |error| match error {
+        RpcError::Refused(error) => error,
+        error => NodeError::other(format!(
+            "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable, then \
+             run the same command again",
+            addresses.join(", ")
+        )),
+    };
+    let send_address = |message: Present| {
+        runtime.block_on(dial_and_request(signing_key, token.inviter, addresses, message)).map_err(describe_error)
     };
 
     let agreement_key = setup.agreement_key.public_key();
     let request =
         JoinRequest::sign(&setup.signing_key, agreement_key, token.group_id, token.inviter, token.invitation.clone());
     let site = setup.device_info.site.clone();
-    let contacts = send_message(GuestMessage::Join { secret: token.secret, request: Box::new(request), site })?;
+    let join = Join { secret: token.secret, request: Box::new(request), site };
+    let contacts =
+        runtime.block_on(dial_and_request(signing_key, token.inviter, addresses, join)).map_err(describe_error)?;
     let log = contacts.build_log(token.group_id).map_err(|error| {
         NodeError::other(format!("the reply of the inviting device contains an invalid entry: {error}"))
     })?;
     save_contacts(directory, &contacts)?;
 
     if log.current_device_count() <= MAX_DEVICE_COUNT_FOR_EARLY_ADDRESS
-        && let Err(error) = build_address_message(&setup, &log).and_then(send_message)
+        && let Err(error) = build_address_message(&setup, &log).and_then(send_address)
     {
         tracing::debug!(%error, "the address will be published when the daemon starts");
     }
     setup.commit(&log)
 }
 
-fn build_address_message(setup: &PendingSetup, log: &Log) -> Result<GuestMessage, NodeError> {
+fn build_address_message(setup: &PendingSetup, log: &Log) -> Result<Present, NodeError> {
     let device_id = setup.signing_key.device_id();
     let keyring = Keyring::new(device_id, setup.agreement_key.clone());
     let device_info = Author::new(log, &setup.signing_key, &keyring).set_joiner_info(setup.device_info.clone())?;
-    Ok(GuestMessage::Present(log.list_admission_chain(device_id).into_iter().chain(device_info).collect()))
+    Ok(Present(log.list_admission_chain(device_id).into_iter().chain(device_info).collect()))
 }

@@ -10,7 +10,7 @@ use super::root_key::get_pending_export_path;
 use super::{Enrollment, NetworkOptions};
 use crate::config::Config;
 use crate::data_directory::{
-    DataDirectory, DeviceIdentity, DirectoryLock, describe_io_error, detect_restore, read_optional_file,
+    DataDirectory, DeviceIdentity, DirectoryLock, describe_io_error, read_optional_file, record_origin,
     replace_private_file,
 };
 use crate::error::NodeError;
@@ -58,7 +58,7 @@ impl<'a> PendingSetup<'a> {
         replace_private_file(&config_path, self.config_text.as_bytes())
             .map_err(describe_io_error("write", &config_path))?;
         DeviceIdentity::new(log, &self.signing_key, &self.agreement_key).save(self.directory)?;
-        detect_restore(self.directory);
+        record_origin(self.directory);
         delete_setup_seed(self.directory)?;
         Ok(enrollment)
     }

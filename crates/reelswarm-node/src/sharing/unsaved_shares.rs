@@ -12,9 +12,9 @@ use reelswarm_proto::replica;
 use reelswarm_store::{DatabaseBatch, EntryDatabase, LocalRecord};
 use serde::{Deserialize, Serialize};
 
+use super::Shares;
 use super::views::ShareState;
 use crate::catalog::{CandidateKind, select_candidate};
-use crate::control::Control;
 use crate::data_directory::Record;
 use crate::error::{ErrorKind, NodeError};
 
@@ -101,11 +101,11 @@ impl FailedShareTable {
     }
 }
 
-impl Control {
+impl Shares {
     /// Newest first.
     pub fn list_unsaved_shares(&self) -> Vec<UnsavedShare> {
-        self.read_replica(|replica| {
-            let failed_shares = self.0.failed_shares.lock();
+        self.replica.read_replica(|replica| {
+            let failed_shares = self.state.failed_shares.lock();
             let log = replica.log();
             let describe_share = |file_id| {
                 let status = replica.get_share_status(file_id)?;
@@ -131,7 +131,7 @@ impl Control {
                 })
             };
             let mut shares: Vec<_> =
-                log.list_device_files(self.device_id()).into_iter().filter_map(describe_share).collect();
+                log.list_device_files(self.replica.device_id()).into_iter().filter_map(describe_share).collect();
             shares.sort_by_key(|share| Reverse((share.shared_at, share.file_id.share_number().counter)));
             shares
         })
@@ -151,17 +151,17 @@ impl Control {
             Err(_) => error,
         })?;
         let local_records = vec![(encode_key(file_id), None)];
-        self.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await?;
-        self.0.failed_shares.lock().0.remove(&file_id);
+        self.replica.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await?;
+        self.state.failed_shares.lock().0.remove(&file_id);
         Ok(file_id)
     }
 
     /// Must precede the `Abandon` entry of `file_id`.
     pub(crate) async fn record_failed_share(&self, file_id: FileId) -> Result<(), NodeError> {
         let mut batch = DatabaseBatch::default();
-        self.read_log(|log| {
-            self.0.failed_shares.lock().insert_offer(log, file_id, &mut batch);
+        self.replica.read_log(|log| {
+            self.state.failed_shares.lock().insert_offer(log, file_id, &mut batch);
         });
-        self.commit_batch(batch).await
+        self.replica.commit_batch(batch).await
     }
 }

@@ -7,12 +7,11 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::swarm::SwarmDirectory;
 
-use crate::control::Control;
-use crate::replica::FileAvailability;
+use crate::replica::{FileAvailability, ReplicaHandle};
 
 #[derive(Clone)]
 pub struct LogDirectory {
-    control: Control,
+    replica: ReplicaHandle,
     /// Only the engine's task locks it, directly or through the swarm.
     table: Arc<Mutex<HolderTable>>,
 }
@@ -25,8 +24,8 @@ struct HolderTable {
 }
 
 impl LogDirectory {
-    pub fn new(control: Control) -> Self {
-        Self { control, table: Arc::default() }
+    pub fn new(replica: ReplicaHandle) -> Self {
+        Self { replica, table: Arc::default() }
     }
 
     pub fn update_file(&self, availability: &FileAvailability) {
@@ -47,7 +46,7 @@ impl LogDirectory {
 
 impl SwarmDirectory for LogDirectory {
     fn is_same_site(&self, device: DeviceId) -> bool {
-        self.control.get_group_view().is_same_site(device)
+        self.replica.get_group_view().is_same_site(device)
     }
 
     fn is_reachable(&self, device: DeviceId) -> bool {
@@ -59,10 +58,10 @@ impl SwarmDirectory for LogDirectory {
     }
 
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
-        self.control.get_group_view().list_site_devices().into_values().collect()
+        self.replica.get_group_view().list_site_devices().into_values().collect()
     }
 
     fn has_log_backlog(&self) -> bool {
-        self.control.has_log_backlog()
+        self.replica.has_log_backlog()
     }
 }

@@ -83,7 +83,7 @@ pub struct Engine {
     is_batching: bool,
     stall_monitor: StallMonitor,
     directory: LogDirectory,
-    /// The control plane's changes since the last query of availability.
+    /// The replica's changes since the last query of availability.
     changes: watch::Receiver<u64>,
     is_query_running: bool,
     job_classes: JobClasses,
@@ -93,9 +93,9 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(transfers: Transfers) -> Self {
-        let control = transfers.context.control.clone();
-        let directory = LogDirectory::new(control.clone());
-        let swarm = Swarm::new(control.device_id(), directory.clone(), rand::make_rng());
+        let replica = transfers.context.replica.clone();
+        let directory = LogDirectory::new(replica.clone());
+        let swarm = Swarm::new(replica.device_id(), directory.clone(), rand::make_rng());
         Self {
             relay: RelayDriver::new(transfers.clone()),
             transfers,
@@ -107,7 +107,7 @@ impl Engine {
             is_batching: false,
             stall_monitor: StallMonitor::default(),
             directory,
-            changes: control.subscribe_changes(),
+            changes: replica.subscribe_changes(),
             is_query_running: false,
             job_classes: JobClasses::new(),
             loading_ids: BTreeSet::new(),
@@ -355,12 +355,12 @@ impl Engine {
             }
             SessionEvent::Damaged => {
                 session.is_damage_reported.swap(false, Ordering::AcqRel);
-                let control = &self.transfers.context.control;
+                let context = &self.transfers.context;
                 // A copy is rarely damaged, and the report has to precede that of its repair.
                 if session.storage.take_sealed_damage() {
-                    control.report_copy_damaged(session.file_id);
+                    context.copies.report_copy_damaged(session.file_id);
                 }
-                control.request_output_check();
+                context.outputs.request_output_check();
                 session.storage.fail_lost_targets();
                 if session.storage.is_valid() || file.windows.has_reader() {
                     self.refresh_exchange(swarm_id, None);
@@ -549,8 +549,8 @@ impl Engine {
             self.loading_ids.insert(file_id);
             let Transfers { context, engine, .. } = self.transfers.clone();
             spawn_blocking(move || {
-                let availability = context.control.read_replica(|replica| FileAvailability::new(replica, file_id));
-                let copies = if availability.may_serve { context.control.open_copies(file_id) } else { Vec::new() };
+                let availability = context.replica.read_replica(|replica| FileAvailability::new(replica, file_id));
+                let copies = if availability.may_serve { context.copies.open_copies(file_id) } else { Vec::new() };
                 let _ = engine.send(EngineEvent::Loaded(availability, copies));
             });
         }
@@ -558,7 +558,7 @@ impl Engine {
 
     fn report_served_copies(&self) {
         let files = self.files.values().filter(|file| file.has_recent_upload(self.now));
-        self.transfers.context.control.set_served_copies(files.map(|file| file.session.file_id).collect());
+        self.transfers.context.copies.set_served_copies(files.map(|file| file.session.file_id).collect());
     }
 
     fn close_idle_files(&mut self) {
@@ -595,7 +595,7 @@ impl Engine {
         let Transfers { context, engine, .. } = self.transfers.clone();
         spawn_blocking(move || {
             let query = |(file_id, phase)| {
-                (context.control.read_replica(|replica| FileAvailability::new(replica, file_id)), phase)
+                (context.replica.read_replica(|replica| FileAvailability::new(replica, file_id)), phase)
             };
             let _ = engine.send(EngineEvent::Availability(files.into_iter().map(query).collect()));
         });
@@ -634,7 +634,7 @@ impl Engine {
         self.resize_caches();
         for file in self.files.values_mut() {
             file.start_due_checkpoint(self.swarm.count_stored_pieces(file.session.swarm_id), self.now);
-            file.start_due_reopening(&self.swarm, &self.transfers.context.control, self.now);
+            file.start_due_reopening(&self.swarm, &self.transfers.context.copies, self.now);
             self.transfers.progress.lock().insert(file.session.file_id, file.describe_progress(&self.swarm, self.now));
         }
     }

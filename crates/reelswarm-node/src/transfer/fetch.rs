@@ -51,7 +51,7 @@ impl Transfers {
         fetch.output_location = Some((output_path, volume));
         let sealed_digest = fetch.run_steps().await?;
         let output = fetch.output.expect("`Step::Reserve` has staged the output");
-        PreparedOutput::new(output, fetch.guard, &sealed_digest, self.context.control.get_share_entry(file_id))
+        PreparedOutput::new(output, fetch.guard, &sealed_digest, self.context.catalog.get_share_entry(file_id))
     }
 
     /// Completes or repairs the sealed copy. On success, it is verified and synced.
@@ -63,7 +63,7 @@ impl Transfers {
     ) -> Result<(), NodeError> {
         let mut fetch = Fetch::new(self, file_id, kind, class);
         fetch.run_steps().await?;
-        self.context.control.report_completion(file_id, kind).await;
+        self.context.copies.report_completion(file_id, kind).await;
         Ok(())
     }
 
@@ -79,7 +79,7 @@ impl Transfers {
         file_id: FileId,
         job: impl Future<Output = Result<T, NodeError>>,
     ) -> Result<T, NodeError> {
-        self.context.control.run_while_available(file_id, TransferKind::Output, job).await
+        self.context.catalog.run_while_available(file_id, TransferKind::Output, job).await
     }
 }
 
@@ -101,19 +101,19 @@ impl<'a> Fetch<'a> {
     }
 
     async fn run_steps(&mut self) -> Result<SealedDigest, NodeError> {
-        let (control, file_id, kind) = (&self.transfers.context.control, self.file_id, self.kind);
+        let (catalog, file_id, kind) = (&self.transfers.context.catalog, self.file_id, self.kind);
         let steps = async {
             let (mut transfer, mut initial_info) = (Transfer::new(file_id, kind), None);
             loop {
                 let poll_step = || {
-                    let step = control.read_replica(|replica| transfer.poll_step(replica)).ok()??;
-                    let (FileLookup::Offered(info) | FileLookup::Shared(info)) = control.get_replicated_file(file_id)
+                    let step = catalog.replica().read_replica(|replica| transfer.poll_step(replica)).ok()??;
+                    let (FileLookup::Offered(info) | FileLookup::Shared(info)) = catalog.get_replicated_file(file_id)
                     else {
                         return None;
                     };
                     (step < Step::Commit || info.manifest.is_some()).then_some((step, info))
                 };
-                let (step, info) = control.wait_until(poll_step).await;
+                let (step, info) = catalog.replica().wait_until(poll_step).await;
                 if *initial_info.get_or_insert((info.size_bytes, info.kind)) != (info.size_bytes, info.kind) {
                     let message = "the size or kind of the share differs from its offer; ask for it to be shared again";
                     return Err(NodeError::other(message));
@@ -137,7 +137,7 @@ impl<'a> Fetch<'a> {
                 }
             }
         };
-        control.run_while_available(file_id, kind, steps).await
+        catalog.run_while_available(file_id, kind, steps).await
     }
 
     fn get_guard(&self) -> &SessionGuard {
@@ -145,12 +145,13 @@ impl<'a> Fetch<'a> {
     }
 
     async fn reserve_space(&mut self, info: &FileInfo) -> Result<(), NodeError> {
-        let (control, file_id) = (&self.transfers.context.control, self.file_id);
+        let (context, file_id) = (&self.transfers.context, self.file_id);
         let Some((path, volume)) = self.output_location.clone() else {
-            self.lease = Some(control.reserve_space(file_id, info.size_bytes, self.kind.get_space_purpose()).await?);
+            self.lease =
+                Some(context.copies.reserve_space(file_id, info.size_bytes, self.kind.get_space_purpose()).await?);
             return Ok(());
         };
-        let file_key = control.wait_until(|| control.unwrap_file_key(file_id).transpose()).await?;
+        let file_key = context.replica.wait_until(|| context.catalog.unwrap_file_key(file_id).transpose()).await?;
         self.output = Some(self.transfers.stage_output(file_id, info, file_key, path, &volume).await?);
         Ok(())
     }
@@ -162,13 +163,13 @@ impl<'a> Fetch<'a> {
             output.discard_staging().await?;
             self.reserve_space(info).await?;
         }
-        let (control, file_id) = (self.transfers.context.control.clone(), self.file_id);
+        let (copies, file_id) = (self.transfers.context.copies.clone(), self.file_id);
         let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
         let staged_copy = self.output.as_ref().map(|output| PieceCopy::Plaintext(output.copy.clone()));
         let (sources, copy) = run_blocking(move || {
-            let create_copy = || control.store().create_copy(file_id, layout).map(PieceCopy::Sealed);
+            let create_copy = || copies.store().create_copy(file_id, layout).map(PieceCopy::Sealed);
             let copy = staged_copy.map_or_else(create_copy, Ok)?;
-            let sources = control.open_copies(file_id);
+            let sources = copies.open_copies(file_id);
             sources.iter().for_each(PieceCopy::restore_pieces);
             Ok::<_, NodeError>((sources, copy))
         })

@@ -24,17 +24,17 @@ const NEW_LINK_ROUND_TRIP_COUNT: u32 = 4;
 impl Transfers {
     /// Asks the coordinator of every site how many devices are fetching the file. A site that does not answer has 0.
     pub async fn count_fetchers(&self, file_id: FileId) -> BTreeMap<String, u32> {
-        let (control, (reply, replies)) = (&self.context.control, oneshot::channel());
+        let (replica, (reply, replies)) = (&self.context.replica, oneshot::channel());
         let _ = self.engine.send(EngineEvent::CountFetchers(file_id.into(), reply));
         let (own_count, replies) = replies.await.unwrap_or_default();
-        let group = control.get_group_view();
+        let group = replica.get_group_view();
         let own_site = group.own_site().to_owned();
         let mut sites = BTreeMap::<_, (Vec<DeviceId>, Vec<_>)>::new();
         for reply in replies {
             sites.entry(group.get_site(reply.0).unwrap_or_default().to_owned()).or_default().extend([reply]);
         }
         let is_unreachable = |device_id| {
-            control.read_replica(|replica| replica.synchronizer().get_presence(device_id)) == Presence::Unreachable
+            replica.read_replica(|replica| replica.synchronizer().get_presence(device_id)) == Presence::Unreachable
         };
         let counts = sites.into_iter().map(|(site, (device_ids, replies))| {
             let is_delay_unknown = site != own_site && !device_ids.into_iter().all(is_unreachable);

@@ -26,7 +26,7 @@ impl Transfers {
     pub async fn start_import(&self, file_id: FileId, size_bytes: u64) -> Result<CopyImport, NodeError> {
         let (store, layout) = (self.context.store.clone(), PieceLayout::new(size_bytes).map_err(NodeError::other)?);
         let lease =
-            self.context.control.reserve_space(file_id, size_bytes, TransferKind::Rescue.get_space_purpose()).await?;
+            self.context.copies.reserve_space(file_id, size_bytes, TransferKind::Rescue.get_space_purpose()).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let present_indexes = copy.list_present_pieces().into_iter();
         let next_index = present_indexes.zip(0..).take_while(|(index, expected)| index == expected).count() as u32;
@@ -83,14 +83,14 @@ impl CopyImport {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::control::tests::{Admin, start_transfers};
+    use crate::test_node::Admin;
 
     #[tokio::test]
     async fn piece_without_the_signature_of_the_sharer_fails_the_import_and_is_not_stored() {
         let mut admin = Admin::new();
-        let (_root, control) = admin.admit_member();
-        let (transfers, _stop_sender) = start_transfers(&control).await;
-        let file_id = admin.deliver_offers(&control, 1)[0];
+        let node = admin.admit_member().await;
+        let transfers = &node.transfers;
+        let file_id = admin.deliver_offers(&node, 1)[0];
         let mut import = transfers.start_import(file_id, 1).await.unwrap();
         let piece = (Signature::from_bytes([0; 64]), vec![0; import.layout().ciphertext_len(0)][..].into());
         let error = import.append_pieces(file_id.device(), vec![piece]).await.unwrap_err();
@@ -101,9 +101,9 @@ mod tests {
     #[tokio::test]
     async fn commit_of_a_copy_that_lacks_a_piece_fails_instead_of_waiting_for_the_swarm() {
         let mut admin = Admin::new();
-        let (_root, control) = admin.admit_member();
-        let (transfers, _stop_sender) = start_transfers(&control).await;
-        let file_id = admin.deliver_offers(&control, 1)[0];
+        let node = admin.admit_member().await;
+        let transfers = &node.transfers;
+        let file_id = admin.deliver_offers(&node, 1)[0];
         let import = transfers.start_import(file_id, 1).await.unwrap();
         let result = tokio::time::timeout(std::time::Duration::from_secs(60), import.commit_copy()).await;
         assert!(result.unwrap().unwrap_err().message.ends_with("has lost pieces"));

@@ -17,6 +17,7 @@ mod origin;
 mod output;
 mod piece_cache;
 mod piece_io;
+mod piece_stream;
 mod publication;
 mod reader;
 mod recovery;
@@ -47,12 +48,19 @@ use tokio::sync::{mpsc, oneshot};
 use self::engine::{Engine, EngineEvent, EngineSender};
 pub use self::import::CopyImport;
 pub use self::output::PreparedOutput;
+pub(crate) use self::piece_stream::{PieceSender, receive_batch, receive_sealed_pieces};
 pub use self::reader::RangeReader;
+pub(crate) use self::recovery::Recovery;
 pub use self::relay::RelayStatus;
 pub use self::staging::StagingTable;
+use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
-use crate::control::Control;
+use crate::catalog::Catalog;
+use crate::copies::{Copies, Outputs};
 use crate::error::NodeError;
+use crate::replica::ReplicaHandle;
+use crate::rpc::RpcClient;
+use crate::sharing::Shares;
 use crate::transport::{SwarmEvent, Transport, spawn_on_event_loop};
 
 /// Threads that seal or store the pieces of one file. Eight exceed 25 Gbit/s, also for a directory of small files.
@@ -64,7 +72,13 @@ pub type JobClasses = BTreeMap<FileId, Vec<TrafficClass>>;
 pub struct TransferContext {
     pub signing_key: Arc<SigningKey>,
     pub transport: Transport,
-    pub control: Control,
+    pub rpc: RpcClient,
+    pub replica: ReplicaHandle,
+    pub catalog: Catalog,
+    pub copies: Copies,
+    pub outputs: Outputs,
+    pub shares: Shares,
+    pub(crate) audit_log: Arc<AuditLog>,
     pub store: Arc<PieceStore>,
     pub is_relaying_enabled: bool,
 }
@@ -161,8 +175,9 @@ pub struct Transfers {
 impl Transfers {
     pub fn start(context: TransferContext, swarm_events: mpsc::Receiver<SwarmEvent>) -> Self {
         let (engine, engine_events) = mpsc::unbounded_channel();
-        let stagings = StagingTable::start(context.control.clone(), context.control.take_stagings());
-        let (context, progress, relay_status) = (Arc::new(context), Arc::default(), Arc::default());
+
+        let (context, progress, relay_status) = (Arc::<TransferContext>::new(context), Arc::default(), Arc::default());
+        let stagings = StagingTable::start(Arc::clone(&context), context.outputs.take_stagings());
         let transfers = Self { context, engine, stagings, progress, relay_status };
         spawn_on_event_loop(Engine::new(transfers.clone()).run(engine_events, swarm_events));
         transfers

@@ -11,7 +11,7 @@ use super::delta::Negotiation;
 use super::directory::LogDirectory;
 use super::session::{Session, SessionEvent};
 use super::{JobClasses, Phase, TransferProgress};
-use crate::control::Control;
+use crate::copies::Copies;
 
 /// A crash loses at most about this much of a download, and the final sync has about this much to write.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -130,12 +130,12 @@ impl OpenFile {
         self.get_phase() == Phase::Fetching && swarm.count_missing_pieces(self.session.swarm_id) > 0
     }
 
-    pub fn start_due_reopening(&mut self, swarm: &Swarm<LogDirectory>, control: &Control, now: Duration) {
+    pub fn start_due_reopening(&mut self, swarm: &Swarm<LogDirectory>, copies: &Copies, now: Duration) {
         let is_due = |time| now > self.last_download_time.max(time) + REOPEN_INTERVAL;
         if self.reopen_time.is_some_and(is_due) && self.is_waiting(swarm) {
             self.reopen_time = None;
-            let (session, control) = (self.session.clone(), control.clone());
-            spawn_blocking(move || session.report_event(SessionEvent::Reopened(control.open_copies(session.file_id))));
+            let (session, copies) = (self.session.clone(), copies.clone());
+            spawn_blocking(move || session.report_event(SessionEvent::Reopened(copies.open_copies(session.file_id))));
         }
     }
 

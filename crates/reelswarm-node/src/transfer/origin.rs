@@ -19,9 +19,9 @@ impl Transfers {
     /// Returns whether this device has shared `file_id` with that `origin`. `None` if the `Share` or its key is
     /// missing, or if its record may have had no room for a mark.
     pub(crate) fn has_origin(&self, file_id: FileId, origin: &Path) -> Option<bool> {
-        let control = &self.context.control;
-        let file_key = control.unwrap_file_key(file_id).ok()??;
-        let record = control.get_share_entry(file_id)?.open_file_record(&file_key)?.ok()?;
+        let catalog = &self.context.catalog;
+        let file_key = catalog.unwrap_file_key(file_id).ok()??;
+        let record = catalog.get_share_entry(file_id)?.open_file_record(&file_key)?.ok()?;
         let mark = self.compute_origin_mark(origin);
         let has_mark = record.windows(MARK_BYTES).any(|window| window == mark);
         (has_mark || record.len() < MAX_FILE_RECORD_BYTES).then_some(has_mark)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_log::VerifiedEntry;
 use reelswarm_media::compute_media_fingerprint;
+use reelswarm_store::PieceStore;
 use reelswarm_store::{
     FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy, ProgressCheck, SelectionWriter, StoreError,
 };
@@ -16,14 +17,14 @@ use super::staging::StagingClaim;
 use super::{FetchOutcome, Transfers};
 use crate::blocking::run_blocking;
 use crate::catalog::FileInfo;
-use crate::control::Control;
-use crate::copies::CopyLease;
+use crate::copies::{CopyLease, Outputs};
 use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
 
 pub(super) struct LeasedOutput {
     pub copy: Arc<PlaintextCopy>,
-    control: Control,
+    outputs: Outputs,
+    store: Arc<PieceStore>,
     file_id: FileId,
     file_key: Arc<FileKey>,
     /// Dropped before `_allocation`, because the store counts an output that is no longer staged as other data.
@@ -44,7 +45,7 @@ impl LeasedOutput {
         &self,
         read_back: impl FnOnce(&dyn ProgressCheck) -> Result<(), StoreError> + Send + 'static,
     ) -> Result<(), StepError> {
-        let progress = self.control.store().read_backs().add_entry(self.file_id, self.copy.layout().size_bytes());
+        let progress = self.store.read_backs().add_entry(self.file_id, self.copy.layout().size_bytes());
         progress.set_verified_bytes(self.copy.count_verified_bytes());
         // A blocked read must not keep the entry of a cancelled fetch.
         let entry = Arc::downgrade(&progress);
@@ -54,7 +55,7 @@ impl LeasedOutput {
 
     pub async fn discard_staging(mut self) -> Result<(), NodeError> {
         run_blocking(move || {
-            self.claim.remove_staging(self.control.outputs());
+            self.claim.remove_staging(self.outputs.store());
             drop(self);
             Ok::<_, NodeError>(())
         })
@@ -72,15 +73,16 @@ impl Transfers {
         path: PathBuf,
         volume: &ExpectedVolume,
     ) -> Result<LeasedOutput, NodeError> {
-        let (control, file_key, kind) = (self.context.control.clone(), Arc::new(file_key), info.kind);
+        let (context, file_key, kind) = (self.context.clone(), Arc::new(file_key), info.kind);
         let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
         let mut claim = self.stagings.claim_staging(file_id, &path).await;
         // The blocks of a resumed staging then count as its reservation, and not as other data.
-        let (outputs, key) = (control.outputs().clone(), file_key.clone());
+        let (outputs, key) = (context.outputs.store().clone(), file_key.clone());
         claim = run_blocking(move || claim.resume_staging(&outputs, &key).map(|()| claim)).await?;
         volume.check_mounted(&path).await?;
         let reserve_space = || async {
-            control.reserve_space(file_id, info.size_bytes, control.locate_output(path.clone()).await?).await
+            let purpose = context.copies.locate_output(path.clone()).await?;
+            context.copies.reserve_space(file_id, info.size_bytes, purpose).await
         };
         let lease = match reserve_space().await {
             Err(error) if error.kind == ErrorKind::NoSpace => {
@@ -94,9 +96,18 @@ impl Transfers {
         // The blocking job owns the claim, so a cancellation cannot leave a staging that nobody cleans up.
         run_blocking(move || {
             let request = OutputRequest { file_id, file_key: &file_key, layout, kind, path: &path };
-            let copy = claim.ensure_staging(control.outputs(), request)?;
+            let copy = claim.ensure_staging(context.outputs.store(), request)?;
             let _allocation = copy.take_allocation();
-            Ok::<_, NodeError>(LeasedOutput { copy, control, file_id, file_key, _lease: lease, _allocation, claim })
+            Ok::<_, NodeError>(LeasedOutput {
+                copy,
+                outputs: context.outputs.clone(),
+                store: context.store.clone(),
+                file_id,
+                file_key,
+                _lease: lease,
+                _allocation,
+                claim,
+            })
         })
         .await
     }
@@ -148,7 +159,7 @@ impl PreparedOutput {
     /// that reports the result must not run it under a timeout or a cancellation.
     pub async fn publish(mut self) -> Result<FetchOutcome, NodeError> {
         run_blocking(move || {
-            let LeasedOutput { copy, control, file_id, claim, .. } = &mut self.output;
+            let LeasedOutput { copy, outputs, file_id, claim, .. } = &mut self.output;
             let ((content_path, output_path), mut media_fingerprint) = (copy.get_paths(), None);
             let read_fingerprint = || {
                 if self.should_write_mhl {
@@ -161,9 +172,9 @@ impl PreparedOutput {
                 None => copy.publish(self.expected_digest, &self.metadata, read_fingerprint)?,
             };
             if self.guard.is_some() {
-                control.seed_output(*file_id, copy);
+                outputs.seed_output(*file_id, copy);
             }
-            claim.remove_staging(control.outputs());
+            claim.remove_staging(outputs.store());
             let outcome = FetchOutcome {
                 size_bytes: copy.layout().size_bytes(),
                 digest: self.expected_digest,

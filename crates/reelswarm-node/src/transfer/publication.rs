@@ -35,7 +35,7 @@ impl Transfers {
                 }
             };
             output.should_write_mhl = should_write_mhl;
-            self.run_until_withdrawn(file_id, self.context.control.wait_until_fresh(freshness).map(Ok)).await?;
+            self.run_until_withdrawn(file_id, self.context.replica.wait_until_fresh(freshness).map(Ok)).await?;
             // The retraction and the end of the catch-up can both arrive between the two polls of the call above.
             self.run_until_withdrawn(file_id, ready(Ok(output))).await
         };
@@ -49,14 +49,14 @@ impl Transfers {
         accepts_unconfirmed: bool,
         job: impl Future<Output = Result<T, NodeError>>,
     ) -> Result<T, NodeError> {
-        let control = &self.context.control;
+        let catalog = &self.context.catalog;
         if accepts_unconfirmed {
             return job.await;
         }
         tokio::select! {
             biased;
-            error = control.wait_until(|| control.require_confirmation(file_id).err()) => Err(error),
-            result = job => control.require_confirmation(file_id).and(result),
+            error = catalog.replica().wait_until(|| catalog.require_confirmation(file_id).err()) => Err(error),
+            result = job => catalog.require_confirmation(file_id).and(result),
         }
     }
 }

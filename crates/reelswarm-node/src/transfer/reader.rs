@@ -53,12 +53,12 @@ pub struct RangeReader {
 impl Transfers {
     /// Waits for the offer or the share of `file_id`, and for its key.
     pub async fn wait_until_readable(&self, file_id: FileId) -> Result<(FileInfo, FileKey), NodeError> {
-        let control = &self.context.control;
+        let catalog = &self.context.catalog;
         let find_file = || {
-            let (FileLookup::Offered(info) | FileLookup::Shared(info)) = control.get_file(file_id) else { return None };
-            Some(control.unwrap_file_key(file_id).transpose()?.map(|file_key| (info, file_key)))
+            let (FileLookup::Offered(info) | FileLookup::Shared(info)) = catalog.get_file(file_id) else { return None };
+            Some(catalog.unwrap_file_key(file_id).transpose()?.map(|file_key| (info, file_key)))
         };
-        self.run_until_withdrawn(file_id, control.wait_until(find_file)).await
+        self.run_until_withdrawn(file_id, catalog.replica().wait_until(find_file)).await
     }
 
     pub async fn open_reader(&self, file_id: FileId, class: TrafficClass) -> Result<RangeReader, NodeError> {
@@ -79,9 +79,9 @@ impl Transfers {
         layout: PieceLayout,
         file_use: FileUse,
     ) -> Result<ReaderGuard, NodeError> {
-        let control = self.context.control.clone();
-        let sources = run_blocking(move || Ok::<_, NodeError>(control.open_copies(file_id))).await?;
-        let availability = self.context.control.read_replica(|replica| FileAvailability::new(replica, file_id));
+        let copies = self.context.copies.clone();
+        let sources = run_blocking(move || Ok::<_, NodeError>(copies.open_copies(file_id))).await?;
+        let availability = self.context.replica.read_replica(|replica| FileAvailability::new(replica, file_id));
         let (reply, guard) = oneshot::channel();
         let _ = self.engine.send(EngineEvent::OpenReader { availability, sources, layout, file_use, reply });
         guard.await.map_err(NodeError::other)

@@ -2,20 +2,32 @@
 
 use std::path::PathBuf;
 
-use reelswarm_crypto::{DeviceId, FileId, SignedHash, hash_piece};
+use reelswarm_crypto::FileKey;
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::VerifiedEntry;
+use reelswarm_proto::replica::RecoverableFile;
 use reelswarm_proto::transfer::StepFailure;
-use reelswarm_store::{PieceCopy, StoreError};
+use reelswarm_store::PieceCopy;
 
-use super::error::{StepError, run_step};
+use super::error::StepError;
 use super::fill::copy_pieces;
+use super::piece_stream::receive_verified_pieces;
 use super::{FetchOutcome, PreparedOutput, Transfers};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
 use crate::catalog::FileInfo;
 use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
-use crate::retention::{Recovery, request_pieces};
-use crate::rpc::receive_batch;
+use crate::rpc::RetentionRequest;
+
+/// What is needed to decrypt one retracted file.
+pub(crate) struct Recovery {
+    pub file: RecoverableFile,
+    pub file_key: FileKey,
+    pub share: Option<VerifiedEntry>,
+    /// The other devices that have a copy, in the order of their answers.
+    pub holders: Vec<DeviceId>,
+}
 
 impl Transfers {
     /// Each holder continues where the previous one failed, until a pass over all of them adds no piece.
@@ -30,11 +42,11 @@ impl Transfers {
         let info = FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest };
         let path_text = output_path.display().to_string();
         let output = self.stage_output(file_id, &info, file_key, output_path, volume).await?;
-        let (target, control) = (PieceCopy::Plaintext(output.copy.clone()), self.context.control.clone());
+        let (target, copies) = (PieceCopy::Plaintext(output.copy.clone()), self.context.copies.clone());
         let find_missing_piece = || (0..target.layout().piece_count()).find(|&index| !target.has_piece(index));
         let (mut last_error, mut failure_count) = (None, 0);
         let local_copies = run_blocking(move || {
-            let copies = control.open_copies(file_id);
+            let copies = copies.open_copies(file_id);
             copies.iter().for_each(PieceCopy::restore_pieces);
             Ok::<_, NodeError>(copies)
         });
@@ -55,12 +67,11 @@ impl Transfers {
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
         output.verify_content(&file.sealed_digest).await?;
-        let (output, control) =
-            (PreparedOutput::new(output, None, &file.sealed_digest, share)?, self.context.control.clone());
+        let (output, audit_log) =
+            (PreparedOutput::new(output, None, &file.sealed_digest, share)?, self.context.audit_log.clone());
         // A publication outlives a client that disconnects, and so must its record.
         let publication = tokio::spawn(async move {
-            let record_recovery =
-                |_: &_| control.audit_log().record_action(AuditAction::Recover, Some(file_id), path_text);
+            let record_recovery = |_: &_| audit_log.record_action(AuditAction::Recover, Some(file_id), path_text);
             output.publish().await.inspect(record_recovery)
         });
         publication.await.map_err(NodeError::other)?
@@ -70,27 +81,12 @@ impl Transfers {
         &self,
         holder: DeviceId,
         file_id: FileId,
-        mut next_index: u32,
+        first_index: u32,
         target: &PieceCopy,
     ) -> Result<(), StepError> {
-        let (layout, blame_holder) = (target.layout(), |error| StepError { failure: StepFailure::LostPieces, error });
-        let mut stream =
-            request_pieces(&self.context.transport, holder, file_id, next_index).await.map_err(blame_holder)?;
-        while next_index < layout.piece_count() {
-            let pieces = receive_batch(&mut stream, layout, next_index).await.map_err(blame_holder)?;
-            let (indexes, target) = (next_index.., target.clone());
-            next_index += pieces.len() as u32;
-            run_step(move || {
-                pieces.into_iter().zip(indexes).try_for_each(|((signature, ciphertext), piece_index)| {
-                    let signed_hash = SignedHash { hash: hash_piece(&ciphertext), signature };
-                    let result = signed_hash.verify(file_id, layout, piece_index);
-                    result.map_err(|_| StoreError::CorruptPiece { file_id, piece_index })?;
-                    target.write_piece(piece_index, &ciphertext, signed_hash)
-                })
-            })
-            .await?;
-        }
-        Ok(())
+        let stream = self.context.rpc.open_stream(holder, RetentionRequest::Read { file_id, first_index }).await;
+        let mut stream = stream.map_err(|error| StepError { failure: StepFailure::LostPieces, error })?;
+        receive_verified_pieces(&mut stream, file_id, target, first_index).await
     }
 }
 

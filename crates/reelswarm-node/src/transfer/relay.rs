@@ -153,12 +153,12 @@ impl RelayDriver {
 /// Returns `None` unless this device may relay, the file is live, and this device cannot serve it from its store.
 fn find_relayable_layout(file_id: FileId, context: &TransferContext) -> Option<PieceLayout> {
     if !context.is_relaying_enabled
-        || context.control.read_replica(|replica| replica.may_serve(file_id))
+        || context.replica.read_replica(|replica| replica.may_serve(file_id))
         || is_on_battery()
     {
         return None;
     }
-    match context.control.get_file(file_id) {
+    match context.catalog.get_file(file_id) {
         FileLookup::Offered(info) | FileLookup::Shared(info) => PieceLayout::new(info.size_bytes).ok(),
         _ => None,
     }

@@ -15,10 +15,10 @@ use super::delta::RecipeWriter;
 use super::piece_cache::VerifiedPiece;
 use super::session::{Session, SessionEvent};
 use super::storage::Target;
-use super::{ShareOptions, Transfers, WORKER_COUNT};
+use super::{ShareOptions, TransferContext, Transfers, WORKER_COUNT};
 use crate::blocking::run_blocking;
-use crate::catalog::ShareDescription;
 use crate::error::{ErrorKind, NodeError};
+use crate::sharing::ShareDescription;
 
 impl Transfers {
     /// Returns as soon as the file can be fetched. Sealing continues in the background.
@@ -45,15 +45,15 @@ impl Transfers {
         // A task of its own, so that a client that disconnects cannot leave an offer without an outcome.
         let (transfers, (reply, mut start_result)) = (self.clone(), tokio::sync::mpsc::channel(1));
         tokio::spawn(async move {
-            let control = &transfers.context.control;
-            let (file_id, file_key) = match control.begin_share(description).await {
+            let shares = &transfers.context.shares;
+            let (file_id, file_key) = match shares.begin_share(description).await {
                 Ok(share) => share,
                 Err(error) => return drop(reply.try_send(Err(error))),
             };
             let on_start = || drop(reply.try_send(Ok(file_id)));
             let result = transfers.seal_source(file_id, &file_key, source, replaced_id, origin, on_start).await;
             if let Err(error) = result {
-                control.fail_share(file_id, error.message.clone()).await;
+                shares.fail_share(file_id, error.message.clone()).await;
                 drop(reply.try_send(Err(error)));
             }
         });
@@ -70,9 +70,8 @@ impl Transfers {
         on_start: impl FnOnce(),
     ) -> Result<(), NodeError> {
         let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
-        let (control, store) = (&self.context.control, self.context.store.clone());
-        let _lease =
-            control.reserve_space(file_id, layout.size_bytes(), TransferKind::Seal.get_space_purpose()).await?;
+        let (TransferContext { copies, shares, .. }, store) = (&*self.context, self.context.store.clone());
+        let _lease = copies.reserve_space(file_id, layout.size_bytes(), TransferKind::Seal.get_space_purpose()).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let target = Target::new(PieceCopy::Sealed(copy.clone()));
         let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;
@@ -112,7 +111,7 @@ impl Transfers {
         if let Some(origin) = origin {
             self.append_origin_mark(&mut record, &origin);
         }
-        control.finish_share(file_id, manifest_root, file_key.seal_digest(digest), record).await
+        shares.finish_share(file_id, manifest_root, file_key.seal_digest(digest), record).await
     }
 }
 

@@ -158,12 +158,12 @@ impl Transfers {
 
     /// Waits until sealing has ended. Returns the digest of the whole share, and its record if it has one.
     async fn wait_for_share(&self, file_id: FileId) -> Result<(Digest, Option<Vec<u8>>), NodeError> {
-        let control = &self.context.control;
+        let catalog = &self.context.catalog;
         let find_share = || {
-            let FileLookup::Shared(info) = control.get_file(file_id) else { return None };
-            info.manifest.zip(control.get_share_entry(file_id))
+            let FileLookup::Shared(info) = catalog.get_file(file_id) else { return None };
+            info.manifest.zip(catalog.get_share_entry(file_id))
         };
-        let ((_, sealed_digest), share) = control.wait_until(find_share).await;
+        let ((_, sealed_digest), share) = catalog.replica().wait_until(find_share).await;
         let (_, file_key) = self.wait_until_readable(file_id).await?;
         Ok((
             file_key.open_digest(&sealed_digest).map_err(NodeError::other)?,

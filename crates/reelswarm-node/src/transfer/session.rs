@@ -150,7 +150,7 @@ impl Transfers {
         file_use: FileUse,
     ) -> Result<SessionGuard, NodeError> {
         let (reply, guard) = oneshot::channel();
-        let availability = self.context.control.read_replica(|replica| FileAvailability::new(replica, file_id));
+        let availability = self.context.replica.read_replica(|replica| FileAvailability::new(replica, file_id));
         let _ = self.engine.send(EngineEvent::Acquire { availability, sources, target, file_use, reply });
         guard.await.map_err(NodeError::other)
     }

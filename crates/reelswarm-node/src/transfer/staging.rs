@@ -16,9 +16,10 @@ use reelswarm_store::{OutputRequest, OutputStore, PieceCopy, PlaintextCopy, Stag
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{sleep, timeout};
 
+use super::TransferContext;
 use super::fill::copy_pieces;
 use crate::blocking::run_blocking;
-use crate::control::Control;
+use crate::copies::Copies;
 use crate::error::NodeError;
 
 /// Between two attempts to clean a staging whose volume is unplugged.
@@ -105,14 +106,14 @@ impl Table {
 
 #[derive(Clone)]
 pub struct StagingTable {
-    control: Control,
+    context: Arc<TransferContext>,
     table: watch::Sender<Table>,
 }
 
 impl StagingTable {
     /// Takes over the `stagings` that an earlier process has left.
-    pub(super) fn start(control: Control, stagings: Vec<Staging>) -> Self {
-        let this = Self { control, table: watch::Sender::default() };
+    pub(super) fn start(context: Arc<TransferContext>, stagings: Vec<Staging>) -> Self {
+        let this = Self { context, table: watch::Sender::default() };
         for staging in stagings {
             let mut key = build_key(staging.file_id, staging.output_path());
             // A restored store can have two records for one path. No job is live under the longer key.
@@ -226,7 +227,7 @@ impl StagingTable {
             if let Err(error) = sealing {
                 tracing::debug!(file_id = %key.0, %error, "the pieces of an ended fetch are not cached");
             }
-            let (outputs, claims) = (self.control.outputs().clone(), claim_count.clone());
+            let (outputs, claims) = (self.context.outputs.store().clone(), claim_count.clone());
             let remove_staging = move |slot: &mut Slot| {
                 let is_claimed = *claims.borrow() > 0;
                 if is_claimed { Ok(()) } else { slot.remove_staging(&outputs) }
@@ -261,7 +262,7 @@ impl StagingTable {
 
     /// Waits until no job needs the staging, or the file is withdrawn. In the first case it caches the staged pieces.
     async fn seal_unused_staging(&self, key: &StagingKey, slot: &Arc<Mutex<Slot>>) -> Result<(), NodeError> {
-        let (control, file_id) = (&self.control, key.0);
+        let (context, file_id) = (&self.context, key.0);
         if slot.lock().await.staging.is_none() {
             return Ok(());
         }
@@ -276,15 +277,15 @@ impl StagingTable {
             }
             let has_other_fetch =
                 self.table.borrow().iter_siblings(key).any(|(_, entry)| *entry.claim_count.borrow() > 0);
-            let local_copy = control.read_replica(|replica| replica.get_local_copy(file_id));
+            let local_copy = context.replica.read_replica(|replica| replica.get_local_copy(file_id));
             let is_needed = !has_other_fetch && !local_copy.is_some_and(|copy| copy.is_complete || copy.has_output);
-            let Some(file_key) = control.unwrap_file_key(file_id)?.filter(|_| is_needed) else { return Ok(()) };
-            let outputs = control.outputs().clone();
+            let Some(file_key) = context.catalog.unwrap_file_key(file_id)?.filter(|_| is_needed) else { return Ok(()) };
+            let outputs = context.outputs.store().clone();
             let open_copy = move |slot: &mut Slot| slot.open_copy(&outputs, &file_key).map(|()| slot.copy.clone());
             match update_slot(slot, open_copy).await? {
                 Some(copy) => {
                     drop(copy.take_allocation());
-                    let mut sealing = pin!(seal_pieces(control, file_id, PieceCopy::Plaintext(copy)));
+                    let mut sealing = pin!(seal_pieces(&context.copies, file_id, PieceCopy::Plaintext(copy)));
                     if let Ok(result) = timeout(UNLINK_DELAY, &mut sealing).await {
                         return result;
                     }
@@ -295,7 +296,7 @@ impl StagingTable {
                 None => Ok(()),
             }
         };
-        control.run_while_available(file_id, TransferKind::Output, sealing).await
+        context.catalog.run_while_available(file_id, TransferKind::Output, sealing).await
     }
 }
 
@@ -308,12 +309,12 @@ async fn update_slot<T: Send + 'static>(
     run_blocking(move || update(&mut slot)).await
 }
 
-async fn seal_pieces(control: &Control, file_id: FileId, source: PieceCopy) -> Result<(), NodeError> {
-    let (layout, store) = (source.layout(), control.store().clone());
+async fn seal_pieces(copies: &Copies, file_id: FileId, source: PieceCopy) -> Result<(), NodeError> {
+    let (layout, store) = (source.layout(), copies.store().clone());
     if !(0..layout.piece_count()).any(|index| source.has_piece(index)) {
         return Ok(());
     }
-    let _lease = control.reserve_space(file_id, layout.size_bytes(), SpacePurpose::Store).await?;
+    let _lease = copies.reserve_space(file_id, layout.size_bytes(), SpacePurpose::Store).await?;
     let target = PieceCopy::Sealed(run_blocking(move || store.create_copy(file_id, layout)).await?);
     let result = copy_pieces(source, &target).await;
     run_blocking(move || target.checkpoint()).await.and(result.map_err(NodeError::from))

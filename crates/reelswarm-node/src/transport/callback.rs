@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -25,20 +25,7 @@ const REQUEST_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) type PendingCallbacks = HashMap<(DeviceId, LinkNonce), oneshot::Sender<TlsStream>>;
 
-/// For the [`super::PeerDirectory`], which the transport owns.
-pub struct WeakTransport(Weak<Shared>);
-
-impl WeakTransport {
-    pub fn upgrade(&self) -> Option<Transport> {
-        self.0.upgrade().map(Transport)
-    }
-}
-
 impl Transport {
-    pub fn downgrade(&self) -> WeakTransport {
-        WeakTransport(Arc::downgrade(&self.0))
-    }
-
     pub async fn request_as_guest(&self, addresses: &[String], peer: DeviceId, request: &[u8]) -> io::Result<Vec<u8>> {
         exchange_guest_frames(open_stream(&self.0, addresses, peer, Hello::Guest).await?, request).await
     }

@@ -45,7 +45,6 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-pub use self::callback::WeakTransport;
 pub(crate) use self::event_loop::spawn_on_event_loop;
 use self::frame::FrameKind;
 pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_REQUEST_BYTES};

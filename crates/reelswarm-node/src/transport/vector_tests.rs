@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{FRAME_HEADER_BYTES, FrameKind, encode_frame_header};
 use super::handshake::{Hello, HelloReply};
+use crate::admission::Token;
 use crate::data_directory::Record;
-use crate::fleet::HealthReply;
-use crate::rpc::{GuestMessage, GuestReply, Token};
+use crate::rpc::{GuestMessage, GuestReply, QueryHealth, Reply};
 
 const VECTORS: &str = include_str!("../../../../docs/formats/wire-vectors.jsonl");
 
@@ -52,7 +52,7 @@ fn messages_match_the_specification_vectors() {
             Token::TYPE_NAME => vector.check_record::<Token>(),
             GuestMessage::TYPE_NAME => vector.check_record::<GuestMessage>(),
             GuestReply::TYPE_NAME => vector.check_record::<GuestReply>(),
-            "health-reply" => vector.check_record::<HealthReply>(),
+            "health-reply" => vector.check_record::<Reply<QueryHealth>>(),
             other => panic!("vector has the unknown type {other:?}"),
         }
     }

@@ -9,24 +9,23 @@ mod unused;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use rand::seq::SliceRandom;
 use reelswarm_crypto::{DeviceId, Digest};
 use reelswarm_log::{AuthorError, Invitation, Invite, JoinRequest, Log, Role, TokenId};
 use reelswarm_proto::replica::Command;
-use tokio::time::timeout;
 
 pub(crate) use self::table::InvitationTable;
 use self::table::{InvitationRecord, refuse_token};
 pub use self::unused::{UnusedInvitation, list_invitations, revoke_invitation};
+use super::Token;
 use super::views::Invitee;
+use crate::admission::Admission;
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
 use crate::catalog::{check_new_name, count_named_members};
-use crate::control::Control;
 use crate::data_directory::{EntryList, Record, TokenMarker};
 use crate::error::{ErrorKind, NodeError};
-use crate::rpc::{GuestMessage, GuestReply, Token, TokenSecret};
+use crate::rpc::{FindRedeemer, TokenSecret};
 use crate::text::fold_member_name;
 use crate::wall_clock::get_unix_seconds;
 
@@ -39,7 +38,6 @@ const UNRECONCILED_LIFETIME_SECONDS: u64 = 600;
 const QUERIED_DEVICE_COUNT: usize = 16;
 /// Answers that suffice in a large group, most of whose laptops may be asleep.
 const MAX_REQUIRED_ANSWER_COUNT: usize = 4;
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Covers `invitation`, so that a joiner who edits the name or the role in its token presents an unknown token.
 pub(crate) fn compute_token_id(secret: &TokenSecret, invitation: &Invitation) -> TokenId {
@@ -66,39 +64,39 @@ fn check_member_token(log: &Log, token_id: TokenId, name: &str) -> Result<(), No
     check_new_name(log, name)
 }
 
-impl Control {
+impl Admission {
     /// The token of an admin reads the root key from `root_key_path` again when it is redeemed.
     pub async fn create_invitation(
         &self,
         invitee: Invitee,
         lifetime: Duration,
         root_key_path: Option<&Path>,
-    ) -> Result<crate::admission::views::Invitation, NodeError> {
+    ) -> Result<super::Invitation, NodeError> {
         if lifetime.is_zero() || lifetime > Duration::from_hours(24 * MAX_INVITATION_LIFETIME_DAYS) {
             let message = format!("an invitation must expire after 1 second to {MAX_INVITATION_LIFETIME_DAYS} days");
             return Err(NodeError::new(ErrorKind::Usage, message));
         }
-        self.wait_until_synced().await;
-        if self.is_removed() {
+        self.replica.wait_until_synced().await;
+        if self.replica.is_removed() {
             return Err(AuthorError::NotCurrent.into());
         }
         let root_key_path = root_key_path.filter(|_| matches!(invitee, Invitee::Admin { .. }));
-        let root_key = self.load_root_key(root_key_path).await?;
+        let root_key = self.root_keys.load_root_key(root_key_path).await?;
         let invite_member = |name: &str, role| Invitation::Member { name: name.trim().to_owned(), role };
         let (invitation, audit_detail) = match invitee {
             Invitee::Member { name } => (invite_member(&name, Role::Regular), format!("member {name}")),
             Invitee::Admin { name } => (invite_member(&name, Role::Admin), format!("admin {name}")),
             Invitee::Device => {
-                let member_id = self.read_log(|log| log.get_member_id(self.device_id()));
+                let member_id = self.replica.read_log(|log| log.get_member_id(self.replica.device_id()));
                 let member_id = member_id.expect("the log admits this device");
                 (Invitation::Device { member_id }, "another device of this member".to_owned())
             }
         };
         match &root_key {
-            Some(root_key) => {
-                self.read_replica(|replica| replica.get_author().with_root_key(root_key).check_invitation(&invitation))?
-            }
-            None => self.read_replica(|replica| replica.get_author().check_invitation(&invitation))?,
+            Some(root_key) => self
+                .replica
+                .read_replica(|replica| replica.get_author().with_root_key(root_key).check_invitation(&invitation))?,
+            None => self.replica.read_replica(|replica| replica.get_author().check_invitation(&invitation))?,
         }
 
         let (secret, now) = (rand::random(), get_unix_seconds());
@@ -106,20 +104,25 @@ impl Control {
         let mut announcement = None;
         if let Invitation::Member { name, role } = &invitation {
             let former_member_count =
-                self.read_log(|log| check_new_name(log, name).map(|()| count_named_members(log, name)))?;
+                self.replica.read_log(|log| check_new_name(log, name).map(|()| count_named_members(log, name)))?;
             // The clock orders the invitations of two admins that have not seen each other's.
             let invite = Invite { name_digest: compute_name_digest(name), version: now, token_id, former_member_count };
             announcement = Some(Command::Invite { invite, role: *role, root_key });
         }
         self.store_token(token_id, invitation.clone(), expires_at, root_key_path.map(Path::to_owned), now).await?;
         if let Some(command) = announcement {
-            self.run_command(command).await?;
+            self.replica.run_command(command).await?;
         }
-        self.audit_log().record_action(AuditAction::Invite, None, audit_detail);
-        let inviter_addresses = self.get_addresses();
-        let token =
-            Token { group_id: self.0.group_id, inviter: self.device_id(), inviter_addresses, invitation, secret };
-        Ok(crate::admission::views::Invitation { token: token.encode_text(), expires_at })
+        self.audit_log.record_action(AuditAction::Invite, None, audit_detail);
+        let inviter_addresses = self.replica.get_addresses();
+        let token = Token {
+            group_id: self.replica.group_id(),
+            inviter: self.replica.device_id(),
+            inviter_addresses,
+            invitation,
+            secret,
+        };
+        Ok(super::Invitation { token: token.encode_text(), expires_at })
     }
 
     async fn store_token(
@@ -132,7 +135,7 @@ impl Control {
     ) -> Result<(), NodeError> {
         let marker_time =
             self.access_marker(token_id, move |marker| marker.create_file(root_key_path.as_deref())).await?;
-        let is_reconciled = self.read_replica(|replica| replica.has_reconciled_since_resume());
+        let is_reconciled = self.replica.read_replica(|replica| replica.has_reconciled_since_resume());
         let unreconciled_expires_at = if is_reconciled { 0 } else { now + UNRECONCILED_LIFETIME_SECONDS };
         let record = InvitationRecord {
             expires_at,
@@ -142,12 +145,12 @@ impl Control {
             unreconciled_expires_at,
             invitation: Some(invitation),
         };
-        let result = self.0.invitations.lock().add_token(token_id, record, now);
+        let result = self.state.invitations.lock().add_token(token_id, record, now);
         if let Some(obsolete_id) = *result.as_ref().unwrap_or(&Some(token_id)) {
             self.access_marker(obsolete_id, TokenMarker::delete_file).await?;
         }
-        let batch = self.0.invitations.lock().build_batch(result?.into_iter().chain([token_id]));
-        self.commit_batch(batch).await
+        let batch = self.state.invitations.lock().build_batch(result?.into_iter().chain([token_id]));
+        self.replica.commit_batch(batch).await
     }
 
     async fn access_marker<T: Send + 'static>(
@@ -155,30 +158,32 @@ impl Control {
         token_id: TokenId,
         access: impl FnOnce(&TokenMarker) -> Result<T, NodeError> + Send + 'static,
     ) -> Result<T, NodeError> {
-        let marker = TokenMarker::new(&self.0.directory, token_id);
+        let marker = TokenMarker::new(&self.directory, token_id);
         run_blocking(move || access(&marker)).await
     }
 
     /// A device that is already admitted needs no token, so it can repeat its join after the token has expired.
     pub(crate) async fn admit_joiner(&self, secret: &TokenSecret, request: JoinRequest) -> Result<(), NodeError> {
         let (joiner, now) = (request.device_id, get_unix_seconds());
-        if self.read_log(|log| log.is_current(joiner)) {
+        if self.replica.read_log(|log| log.is_current(joiner)) {
             return Ok(());
         }
         let token_id = compute_token_id(secret, &request.invitation);
         let marker_time = self.access_marker(token_id, TokenMarker::find_change_time).await?;
         // An invalid token neither waits nor causes a scan of the log.
-        let record = self.0.invitations.lock().check_token(token_id, joiner, marker_time, now)?.clone();
-        self.wait_until_synced().await;
+        let record = self.state.invitations.lock().check_token(token_id, joiner, marker_time, now)?.clone();
+        self.replica.wait_until_synced().await;
         self.check_logged_state(token_id, &request, &record)?;
-        if !self.read_replica(|replica| replica.has_reconciled_since_resume()) && now > record.unreconciled_expires_at {
+        if !self.replica.read_replica(|replica| replica.has_reconciled_since_resume())
+            && now > record.unreconciled_expires_at
+        {
             return Err(postpone_join("has reached no other device since it started or woke"));
         }
         if !record.is_from_this_run {
             self.query_redeemer(token_id, joiner).await?;
         }
         let root_key_path = self.access_marker(token_id, TokenMarker::read_root_key_path).await?;
-        let root_key = self.load_root_key(root_key_path.as_deref()).await.map_err(|error| {
+        let root_key = self.root_keys.load_root_key(root_key_path.as_deref()).await.map_err(|error| {
             tracing::warn!(%error, "cannot admit an admin");
             NodeError::other(
                 "the inviting device cannot read the root key; ask its admin to connect the key's drive, then run the \
@@ -187,15 +192,15 @@ impl Control {
         })?;
 
         // Two joiners with different spellings of one name must not both pass the check.
-        let _admission_guard = self.0.admission_lock.lock().await;
+        let _admission_guard = self.state.admission_lock.lock().await;
         self.check_logged_state(token_id, &request, &record)?;
-        self.0.invitations.lock().check_token(token_id, joiner, marker_time, now)?.redeemed_by = Some(joiner);
-        let batch = self.0.invitations.lock().build_batch([token_id]);
+        self.state.invitations.lock().check_token(token_id, joiner, marker_time, now)?.redeemed_by = Some(joiner);
+        let batch = self.state.invitations.lock().build_batch([token_id]);
         // The token is bound to the joiner on disk first, so that no crash lets it admit a second device or leaves an
         // unused token without its marker.
-        self.commit_batch(batch).await?;
+        self.replica.commit_batch(batch).await?;
         self.access_marker(token_id, TokenMarker::delete_file).await?;
-        self.run_command(Command::Admit { request, token_id: Some(token_id), root_key }).await?;
+        self.replica.run_command(Command::Admit { request, token_id: Some(token_id), root_key }).await?;
         tracing::info!(device_id = %joiner, "admitted a device");
         Ok(())
     }
@@ -206,7 +211,7 @@ impl Control {
         request: &JoinRequest,
         record: &InvitationRecord,
     ) -> Result<(), NodeError> {
-        self.read_replica(|replica| {
+        self.replica.read_replica(|replica| {
             let log = replica.log();
             if replica.is_removed() {
                 return Err(refuse_token("comes from a device that was removed from the group"));
@@ -226,20 +231,19 @@ impl Control {
     /// The rollback of a whole volume restores a token's record and its marker's ctime, and the peer with which this
     /// device has reconciled may be as stale. So a storage device or a majority of the others has to answer too.
     async fn query_redeemer(&self, token_id: TokenId, joiner: DeviceId) -> Result<(), NodeError> {
-        let is_storage = |peer| self.read_log(|log| log.get_device_info(peer).is_some_and(|info| info.is_storage));
-        let mut peers: Vec<_> = self.list_current_devices();
-        peers.retain(|&peer| peer != self.device_id());
+        let is_storage =
+            |peer| self.replica.read_log(|log| log.get_device_info(peer).is_some_and(|info| info.is_storage));
+        let mut peers: Vec<_> = self.replica.list_current_devices();
+        peers.retain(|&peer| peer != self.replica.device_id());
         let required_count = (peers.len() / 2 + 1).min(peers.len()).min(MAX_REQUIRED_ANSWER_COUNT);
         peers.shuffle(&mut rand::rng());
-        peers.sort_by_cached_key(|&peer| (!is_storage(peer), !self.is_reachable(peer)));
+        peers.sort_by_cached_key(|&peer| (!is_storage(peer), !self.replica.is_reachable(peer)));
         peers.truncate(QUERIED_DEVICE_COUNT);
-        let send_query =
-            |peer| timeout(QUERY_TIMEOUT, self.send_guest_message(peer, GuestMessage::FindRedeemer(token_id)));
-        let replies = join_all(peers.clone().into_iter().map(send_query)).await;
+        let replies = self.rpc.query_devices(peers, |peer| self.rpc.send_request(peer, FindRedeemer(token_id))).await;
         let (mut answer_count, mut has_storage_answer) = (0, false);
-        for (peer, reply) in peers.into_iter().zip(replies) {
-            if let Ok(Ok(entries)) = reply
-                && let Ok(log) = entries.build_log(self.0.group_id)
+        for (peer, reply) in replies {
+            if let Ok(entries) = reply
+                && let Ok(log) = entries.build_log(self.replica.group_id())
             {
                 check_redeemer(&log, token_id, joiner)?;
                 answer_count += 1;
@@ -256,9 +260,9 @@ impl Control {
         Ok(())
     }
 
-    /// Answers [`GuestMessage::FindRedeemer`].
-    pub(crate) fn find_redeemer_chain(&self, peer: DeviceId, token_id: TokenId) -> GuestReply {
-        self.read_log(|log| {
+    /// Answers [`FindRedeemer`].
+    pub(crate) fn find_redeemer_chain(&self, peer: DeviceId, token_id: TokenId) -> Result<EntryList, NodeError> {
+        self.replica.read_log(|log| {
             if !log.is_current(peer) {
                 return Err(AuthorError::NotCurrent.into());
             }

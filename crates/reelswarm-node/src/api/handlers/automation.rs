@@ -18,13 +18,13 @@ pub async fn list_subscriptions(
 
 pub async fn add_subscription(services: &Services, rule: Subscription) -> Result<RuleStatus<Subscription>, NodeError> {
     check_rule_directories(vec![rule.clone()], services.automation.watches.list_rules()).await?;
-    if !rule.include_existing && services.control.get_state() != NodeState::Ready {
+    if !rule.include_existing && services.replica.get_state() != NodeState::Ready {
         let message =
             "a syncing or isolated device cannot tell new shares from existing ones; subscribe once it is ready";
         return Err(NodeError::refusal(message));
     }
     let Some(sharer) = rule.sharer.clone() else { return services.automation.subscriptions.add_rule(rule).await };
-    let sharer_id = services.control.resolve_member(sharer.as_str())?;
+    let sharer_id = services.catalog.resolve_member(sharer.as_str())?;
     let status = services.automation.subscriptions.add_rule(rule).await?;
     if status.details.sharer_id.is_some_and(|bound_id| bound_id != sharer_id) {
         let (rule_id, name) = (status.rule_id, sharer.as_str());

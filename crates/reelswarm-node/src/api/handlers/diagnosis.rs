@@ -13,16 +13,18 @@ use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 use super::fleet::list_fleet_checks;
 use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetConfigChanges, GetDiagnosis, Severity};
-use crate::api::status::NodeStatus;
+use crate::api::status::{NodeStatus, build_status};
 use crate::blocking::run_blocking;
+use crate::catalog::NamedDevice;
 use crate::config::{Config, PendingChanges};
-use crate::control::Control;
+use crate::copies::Copies;
 use crate::data_directory::{DataDirectory, describe_damaged_records};
 use crate::error::NodeError;
-use crate::fleet::{NamedDevice, check_store};
+use crate::fleet::check_store;
 use crate::removal::list_unconfirmed_effects;
-use crate::replica::NodeState;
-use crate::rpc::{PathFault, diagnose_path};
+use crate::replica::{NodeState, ReplicaHandle};
+use crate::rpc::{PathFault, RpcClient};
+use crate::sharing::Shares;
 use crate::text::fold_text;
 
 /// Devices of one site that are dialed, and sites that are probed at once.
@@ -32,7 +34,7 @@ const CONCURRENT_SITE_COUNT: usize = 8;
 const LOW_SPACE_BYTES: u64 = 10_000_000_000;
 
 pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagnosis, NodeError> {
-    let (control, status) = (&services.control, services.control.get_status());
+    let (services, status) = (services, build_status(services));
     let mut checks = check_group(&status);
     let changes = get_config_changes(services, GetConfigChanges {}).await.unwrap_or_default();
     checks
@@ -40,19 +42,19 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     checks
         .extend(services.metrics_error.lock().iter().map(|message| Check::new("metrics", Severity::Warning, message)));
     checks.push(check_root_key(&services.data_directory, status.is_removed).await);
-    checks.extend(status.is_admin.then(|| check_unconfirmed_entries(control)).flatten());
-    let site_devices = control.get_group_view().list_site_devices();
+    checks.extend(status.is_admin.then(|| check_unconfirmed_entries(&services.replica)).flatten());
+    let site_devices = services.replica.get_group_view().list_site_devices();
     checks.extend(check_site_names(site_devices.keys()));
-    let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(control, site, devices));
+    let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(&services.rpc, site, devices));
     let (address_check, site_checks, key_check, fleet_status) = tokio::join!(
         check_address(services),
         probes.buffered(CONCURRENT_SITE_COUNT).collect::<Vec<_>>(),
-        check_key_holders(control),
+        check_key_holders(&services.shares),
         services.fleet.survey_devices()
     );
     checks.push(address_check);
-    checks.extend(site_checks.into_iter().flatten().chain(key_check).chain(check_pins(control)));
-    checks.extend(check_space(control, &status).await);
+    checks.extend(site_checks.into_iter().flatten().chain(key_check).chain(check_pins(&services.shares)));
+    checks.extend(check_space(&services.copies, &status).await);
     checks.extend(list_fleet_checks(&fleet_status));
     checks
         .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
@@ -89,8 +91,8 @@ fn check_group(status: &NodeStatus) -> Vec<Check> {
     checks
 }
 
-fn check_unconfirmed_entries(control: &Control) -> Option<Check> {
-    let effect_count = list_unconfirmed_effects(control).len();
+fn check_unconfirmed_entries(replica: &ReplicaHandle) -> Option<Check> {
+    let effect_count = list_unconfirmed_effects(replica).len();
     let message =
         format!("entries of removed devices that await a decision: {effect_count}; run `reelswarm unconfirmed`");
     (effect_count > 0).then(|| Check::new("removals", Severity::Warning, message))
@@ -116,15 +118,15 @@ fn check_site_names<'a>(sites: impl Iterator<Item = &'a String>) -> Vec<Check> {
 }
 
 /// Returns `None` if every live file has a pin that counts. A pending share has only one, so fewer than requested are normal.
-fn check_pins(control: &Control) -> Option<Check> {
-    let file_count = control.list_at_risk_files().iter().filter(|file| file.copy_count == 0).count();
+fn check_pins(shares: &Shares) -> Option<Check> {
+    let file_count = shares.list_at_risk_files().iter().filter(|file| file.copy_count == 0).count();
     let message = format!("files without a pinned copy: {file_count}; `reelswarm at-risk` lists them");
     (file_count > 0).then(|| Check::new("copies", Severity::Warning, message))
 }
 
 /// Returns `None` if every live file has enough key holders.
-async fn check_key_holders(control: &Control) -> Option<Check> {
-    let file_count = control.probe_all_key_holders().await.values().filter(|holders| holders.is_at_risk()).count();
+async fn check_key_holders(shares: &Shares) -> Option<Check> {
+    let file_count = shares.probe_all_key_holders().await.values().filter(|holders| holders.is_at_risk()).count();
     let message =
         format!("files that too few reachable members can read: {file_count}; `reelswarm at-risk` shows the remedies");
     (file_count > 0).then(|| Check::new("keys", Severity::Warning, message))
@@ -132,8 +134,8 @@ async fn check_key_holders(control: &Control) -> Option<Check> {
 
 /// Dials this device at its advertised address. The handshake proves that this daemon answered, and no other program.
 async fn check_address(services: &Services) -> Check {
-    let address = services.control.get_addresses().join(", ");
-    let (severity, finding) = if !services.control.probe_own_address().await {
+    let address = services.replica.get_addresses().join(", ");
+    let (severity, finding) = if !services.rpc.probe_own_address().await {
         (Severity::Warning, "does not lead to this daemon from this machine; check `advertise` and `listen`")
     } else if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback()) {
         (Severity::Warning, "is a loopback address, which no other machine can dial; change `listen`")
@@ -144,14 +146,14 @@ async fn check_address(services: &Services) -> Check {
 }
 
 /// Dials the storage devices of `site` and a sample of the others. Only a workstation is expected to be asleep.
-async fn probe_site(control: &Control, site: String, mut devices: Vec<DeviceId>) -> Vec<Check> {
-    let group = control.get_group_view();
+async fn probe_site(rpc: &RpcClient, site: String, mut devices: Vec<DeviceId>) -> Vec<Check> {
+    let group = rpc.replica().get_group_view();
     let is_storage = |device_id| group.get_device_info(device_id).is_some_and(|info| info.is_storage);
-    devices.retain(|device_id| *device_id != control.device_id());
+    devices.retain(|device_id| *device_id != rpc.replica().device_id());
     devices.shuffle(&mut rand::rng());
-    devices.sort_by_cached_key(|&device_id| (!is_storage(device_id), !control.is_reachable(device_id)));
+    devices.sort_by_cached_key(|&device_id| (!is_storage(device_id), !rpc.replica().is_reachable(device_id)));
     devices.truncate(devices.partition_point(|&device_id| is_storage(device_id)).max(PROBED_DEVICE_COUNT));
-    let results = join_all(devices.iter().map(|&device_id| diagnose_path(control, device_id))).await;
+    let results = join_all(devices.iter().map(|&device_id| rpc.diagnose_path(device_id))).await;
     let answer_count =
         results.iter().filter(|result| matches!(result, Ok(()) | Err(PathFault::LargePacketsDropped))).count();
     let summary = format!("{answer_count} of {} dialed devices at site {site:?} answered", results.len());
@@ -164,7 +166,7 @@ async fn probe_site(control: &Control, site: String, mut devices: Vec<DeviceId>)
         _ => Check::new("reachability", Severity::Ok, summary),
     };
     let device_checks = devices.into_iter().zip(results).filter_map(|(device_id, result)| {
-        let (fault, device) = (result.err()?, control.read_log(|log| NamedDevice::new(log, device_id)));
+        let (fault, device) = (result.err()?, rpc.replica().read_log(|log| NamedDevice::new(log, device_id)));
         let (severity, role) = match fault {
             _ if is_storage(device_id) => (Severity::Warning, "storage device"),
             PathFault::LargePacketsDropped => (Severity::Warning, "device"),
@@ -175,7 +177,7 @@ async fn probe_site(control: &Control, site: String, mut devices: Vec<DeviceId>)
     [site_check].into_iter().chain(device_checks).collect()
 }
 
-async fn check_space(control: &Control, status: &NodeStatus) -> Vec<Check> {
+async fn check_space(copies: &Copies, status: &NodeStatus) -> Vec<Check> {
     let check_amount = |subject, free_bytes: u64, description: &str, correction: &str| {
         let summary = format!("{} {description}", ByteSize(free_bytes).display().si());
         if free_bytes < LOW_SPACE_BYTES {
@@ -183,8 +185,8 @@ async fn check_space(control: &Control, status: &NodeStatus) -> Vec<Check> {
         }
         Check::new(subject, Severity::Ok, summary)
     };
-    let store = control.store().clone();
-    let disk_check = match check_store(control).and_then(|()| run_blocking(move || store.get_free_bytes())).await {
+    let store = copies.store().clone();
+    let disk_check = match check_store(copies).and_then(|()| run_blocking(move || store.get_free_bytes())).await {
         Ok(bytes) => check_amount("disk", bytes, "free on the store's volume", "free space or set `store_directory`"),
         Err(error) => Check::new("disk", Severity::Error, error.message),
     };

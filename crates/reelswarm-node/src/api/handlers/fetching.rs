@@ -1,6 +1,7 @@
 //! Foreground fetches and the job queue.
 
 use std::future::ready;
+use std::sync::Arc;
 
 use reelswarm_crypto::FileId;
 use tokio::runtime::Handle;
@@ -10,14 +11,11 @@ use super::RESUME_ADVICE;
 use crate::api::context::RequestContext;
 use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::api::{PublicationTicket, Services};
-use crate::catalog::{FileLookup, FileVersions, explain_error};
-use crate::control::Control;
+use crate::catalog::{Catalog, FileLookup, FileVersions, explain_error};
 use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
-use crate::file_events::record_fetch;
-use crate::jobs::{
-    Fetcher, Job, JobRequest, JobState, SwarmFetcher, derive_output_name, get_expected_content, write_manifest,
-};
+use crate::file_events::{EventLog, record_fetch};
+use crate::jobs::{Fetcher, Job, JobRequest, JobState, derive_output_name, get_expected_content, write_manifest};
 use crate::local_path::{LocalPath, check_output_path, is_output_directory};
 use crate::replica::Freshness;
 
@@ -25,7 +23,7 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));
     let volume = ExpectedVolume::inspect(request.path.clone());
     let file_id = services.resolve_fetched(&request.file, request.latest).await?;
-    let name = services.control.wait_until(|| services.control.get_file_name(file_id).map(Ok));
+    let name = services.replica.wait_until(|| services.catalog.get_file_name(file_id).map(Ok));
     let name = services.run_transfer(
         file_id,
         services.deadline,
@@ -33,7 +31,12 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
         services.transfers.run_until_withdrawn(file_id, name),
     );
     let path = resolve_output_path(request.path, name).await?;
-    let mut event = Some(FetchEvent { control: services.control.clone(), file_id, path: path.clone() });
+    let mut event = Some(FetchEvent {
+        catalog: services.catalog.clone(),
+        file_events: services.file_events.clone(),
+        file_id,
+        path: path.clone(),
+    });
     let result =
         write_output(services, file_id, &mut event, FetchFile { path: path.clone(), ..request }, volume, ticket).await;
     if let Some(event) = event {
@@ -46,15 +49,16 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
 }
 
 struct FetchEvent {
-    control: Control,
+    catalog: Catalog,
+    file_events: Arc<EventLog>,
     file_id: FileId,
     path: LocalPath,
 }
 
 impl FetchEvent {
     fn record_outcome(self, error: Option<&NodeError>) {
-        let failure = error.map(|error| explain_error(&self.control, error.clone()).message);
-        record_fetch(&self.control, self.file_id, &self.path, failure);
+        let failure = error.map(|error| explain_error(&self.catalog, error.clone()).message);
+        record_fetch(&self.catalog, &self.file_events, self.file_id, &self.path, failure);
     }
 }
 
@@ -78,11 +82,11 @@ async fn write_output(
     volume: ExpectedVolume,
     ticket: Option<PublicationTicket>,
 ) -> Result<FetchedFile, NodeError> {
-    if !request.include.is_empty() || matches!(services.control.get_file(file_id), FileLookup::Unknown) {
+    if !request.include.is_empty() || matches!(services.catalog.get_file(file_id), FileLookup::Unknown) {
         // The transfer checks the path only after the entry or the listing arrives, which may take indefinitely long.
         check_output_path(&request.path).await?;
     }
-    let fetcher = SwarmFetcher { control: services.control.clone(), transfers: services.transfers.clone() };
+    let fetcher = services.fetcher.clone();
     let (path, accepts_unconfirmed) = (request.path.to_path_buf(), is_selected_by_id(&request.file, request.latest));
     let preparation = services.transfers.prepare_publication(
         file_id,
@@ -98,12 +102,12 @@ async fn write_output(
     } else {
         "nothing was written; --no-wait queues a job that waits"
     };
-    let versions = FileVersions(&services.control);
+    let versions = FileVersions(&services.catalog);
     let get_completed_bytes =
         || services.transfers.get_progress(file_id).map_or(0, |progress| progress.completed_bytes);
     let output = tokio::select! {
         output = services.run_transfer(file_id, services.deadline, advice, preparation) => output?,
-        error = versions.detect_silent_sharer(file_id, get_completed_bytes), if request.latest => return Err(error),
+        error = versions.detect_silent_sharer(&services.rpc, file_id, get_completed_bytes), if request.latest => return Err(error),
     };
     if let Some(Err(error)) = ticket.as_ref().map(PublicationTicket::claim) {
         let message = format!("cannot claim the request's ticket: {error}; nothing was written");
@@ -125,7 +129,7 @@ async fn write_output(
         }
         None => None,
     };
-    outcome.warnings.extend(FileVersions(&services.control).check_latest(file_id));
+    outcome.warnings.extend(FileVersions(&services.catalog).check_latest(file_id));
     Ok(FetchedFile {
         file_id,
         path: request.path,
@@ -139,17 +143,17 @@ async fn write_output(
 pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result<Job, NodeError> {
     if request.latest {
         // A job needs its file at once, so it cannot wait for the entries of an unknown ID.
-        FileVersions(&services.control).list_versions(&request.file)?;
+        FileVersions(&services.catalog).list_versions(&request.file)?;
     }
     let file_id = services.resolve_fetched(&request.file, request.latest).await?;
     // A retraction or a missing key is reported to the caller instead of as a failed job.
-    get_expected_content(&services.control, file_id)?;
+    get_expected_content(&services.catalog, file_id)?;
     let accepts_unconfirmed = is_selected_by_id(&request.file, request.latest) && !request.requires_confirmation;
     if !accepts_unconfirmed {
-        services.control.require_confirmation(file_id)?;
+        services.catalog.require_confirmation(file_id)?;
     }
     let CreateJob { path, include, priority, should_write_mhl, .. } = request;
-    let name = services.control.get_file_name(file_id).ok_or_else(|| {
+    let name = services.catalog.get_file_name(file_id).ok_or_else(|| {
         let message = format!("the name of file {file_id} has not reached this device; add a name to the output path");
         NodeError::new(ErrorKind::UnknownFile, message)
     });
@@ -166,7 +170,7 @@ pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result
             ..JobRequest::new(file_id, path)
         })
         .await?;
-    job.warnings.extend(FileVersions(&services.control).check_latest(file_id));
+    job.warnings.extend(FileVersions(&services.catalog).check_latest(file_id));
     Ok(job)
 }
 

@@ -5,11 +5,9 @@ use bytesize::ByteSize;
 use crate::api::Services;
 use crate::api::fleet_messages::{FleetReport, GetFleet};
 use crate::api::messages::{Change, Check, Severity};
+use crate::catalog::{NamedDevice, name_devices};
 use crate::error::NodeError;
-use crate::fleet::{
-    Backlog, Capacity, DeviceCapacity, FleetStatus, LargestDevice, NamedDevice, OutdatedDevice, StoreState,
-    name_devices,
-};
+use crate::fleet::{Backlog, Capacity, DeviceCapacity, FleetStatus, LargestDevice, OutdatedDevice, StoreState};
 use crate::removal::{RemovalPlan, RemovedDevice};
 
 pub async fn get_fleet(services: &Services, _: GetFleet) -> Result<FleetReport, NodeError> {

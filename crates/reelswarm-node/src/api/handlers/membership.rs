@@ -19,25 +19,25 @@ use crate::removal::{
 use crate::{admission, removal};
 
 pub async fn list_members(services: &Services, _: ListMembers) -> Result<MemberList, NodeError> {
-    Ok(MemberList { members: services.control.list_members() })
+    Ok(MemberList { members: services.catalog.list_members() })
 }
 
 pub async fn create_invitation(services: &Services, request: CreateInvitation) -> Result<Invitation, NodeError> {
     let lifetime = request.lifetime_seconds.map_or(DEFAULT_INVITATION_LIFETIME, |lifetime| lifetime.0);
-    services.control.create_invitation(request.invitee, lifetime, request.root_key_path.as_deref()).await
+    services.admission.create_invitation(request.invitee, lifetime, request.root_key_path.as_deref()).await
 }
 
 pub async fn list_invitations(services: &Services, _: ListInvitations) -> Result<InvitationList, NodeError> {
-    Ok(InvitationList { invitations: admission::list_invitations(&services.control).await? })
+    Ok(InvitationList { invitations: admission::list_invitations(&services.admission).await? })
 }
 
 pub async fn revoke_invitation(services: &Services, request: RevokeInvitation) -> Result<UnusedInvitation, NodeError> {
-    admission::revoke_invitation(&services.control, &request.invitation_id).await
+    admission::revoke_invitation(&services.admission, &request.invitation_id).await
 }
 
 pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Result<RemovalPlan, NodeError> {
     let mut plan = build_removal_plan(services, &request.0).await?;
-    plan.predict_losses(&services.control).await;
+    plan.predict_losses(&services.replica).await;
     let mut devices = services.fleet.list_outdated_devices();
     devices.retain(|outdated| !outdated.is_compatible);
     let warning =
@@ -56,7 +56,7 @@ async fn build_removal_plan(services: &Services, request: &RemoveMember) -> Resu
     }
     let kept = if *should_keep_admitted { KeptDevices::All } else { KeptDevices::Selected(kept_devices) };
     let target = TargetSelector { member: member.as_deref(), device: device.as_deref() };
-    plan_removal(&services.control, target, kept, build_change_selector(services, *undo_since_seconds, undone_files))
+    plan_removal(&services.removals, target, kept, build_change_selector(services, *undo_since_seconds, undone_files))
         .await
 }
 
@@ -65,9 +65,9 @@ fn build_change_selector<'a>(services: &Services, max_age: Option<Seconds>, file
 }
 
 pub async fn remove_member(services: &Services, request: RemoveMember) -> Result<Change<RemovalPlan>, NodeError> {
-    let guard = if request.is_forced { None } else { Some(services.control.lock_removals().await) };
+    let guard = if request.is_forced { None } else { Some(services.removals.lock_removals().await) };
     let mut plan = build_removal_plan(services, &request).await?;
-    execute_removal(&services.control, &mut plan, request.is_forced, request.root_key_path.as_deref()).await?;
+    execute_removal(&services.removals, &mut plan, request.is_forced, request.root_key_path.as_deref()).await?;
     drop(guard);
     Ok(report_removal(services, plan).await)
 }
@@ -75,9 +75,9 @@ pub async fn remove_member(services: &Services, request: RemoveMember) -> Result
 pub async fn list_unconfirmed(services: &Services, request: ListUnconfirmed) -> Result<EffectList, NodeError> {
     let target = TargetSelector { member: request.member.as_deref(), device: request.device.as_deref() };
     let (effects, device_ids) =
-        review_effects(&services.control, target, build_change_selector(services, request.since_seconds, &[])).await?;
+        review_effects(&services.removals, target, build_change_selector(services, request.since_seconds, &[])).await?;
     if !request.is_preview {
-        services.effect_review.record_shown_effects(&services.control, &effects, device_ids);
+        services.effect_review.record_shown_effects(&services.replica, &effects, device_ids);
     }
     Ok(EffectList { effects })
 }
@@ -92,7 +92,7 @@ pub async fn confirm_entries(
         exceptions: &request.admitted,
         root_key_path: request.root_key_path.as_deref(),
     };
-    let outcome = services.effect_review.confirm_effects(&services.control, decision).await?;
+    let outcome = services.effect_review.confirm_effects(&services.removals, decision).await?;
     Ok(services.report_change(outcome).await)
 }
 
@@ -104,7 +104,7 @@ pub async fn reject_entries(services: &Services, request: RejectEntries) -> Resu
         root_key_path: request.root_key_path.as_deref(),
     };
     let undone = build_change_selector(services, request.undo_since_seconds, &request.undone_files);
-    let outcome = services.effect_review.reject_effects(&services.control, decision, undone).await?;
+    let outcome = services.effect_review.reject_effects(&services.removals, decision, undone).await?;
     let has_revocation = outcome.effects.iter().any(|effect| effect.is_kept);
     Ok(report_decision(services, outcome, has_revocation).await)
 }
@@ -112,19 +112,19 @@ pub async fn reject_entries(services: &Services, request: RejectEntries) -> Resu
 /// Names the devices whose release ignores a `Revoke` or `RevokeRetractions`, and so keeps the undone changes.
 async fn report_decision<T>(services: &Services, result: T, has_revocation: bool) -> Change<T> {
     let mut devices = if has_revocation { services.fleet.list_outdated_devices() } else { Vec::new() };
-    let has_range_revocations = services.control.read_log(|log| log.has_range_revocations());
+    let has_range_revocations = services.replica.read_log(|log| log.has_range_revocations());
     devices.retain(|outdated| has_range_revocations || outdated.wire_version <= STABLE_WIRE_VERSION);
     let unreached_devices = devices.into_iter().map(|outdated| outdated.device).collect();
     Change { unreached_devices, ..services.report_change(result).await }
 }
 
 pub async fn list_voided_files(services: &Services, _: ListVoidedFiles) -> Result<FileList<FileSummary>, NodeError> {
-    Ok(FileList { files: services.control.list_voided_files() })
+    Ok(FileList { files: services.catalog.list_voided_files() })
 }
 
 pub async fn restore_file(services: &Services, request: RestoreFile) -> Result<Change<FileReference>, NodeError> {
     let (grace_period, root_key_path) = (services.config.grace_period, request.root_key_path.as_deref());
     let (file_id, has_revocation) =
-        removal::restore_file(&services.control, &request.file, grace_period, root_key_path).await?;
+        removal::restore_file(&services.removals, &request.file, grace_period, root_key_path).await?;
     Ok(report_decision(services, FileReference { file_id }, has_revocation).await)
 }

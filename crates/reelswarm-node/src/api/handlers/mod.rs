@@ -30,12 +30,12 @@ const RESUME_ADVICE: &str = "verified pieces are kept, so run the command again 
 impl Services {
     /// Call it once the change is on disk.
     async fn report_change<T>(&self, result: T) -> Change<T> {
-        Change { result, is_propagated: self.control.confirm_propagation().await, unreached_devices: Vec::new() }
+        Change { result, is_propagated: self.replica.confirm_propagation().await, unreached_devices: Vec::new() }
     }
 
     /// Also covers a fetch that has no transfer yet, because the file's entry has not arrived.
     fn get_progress(&self, file_id: FileId) -> Option<TransferProgress> {
-        if !matches!(self.control.get_file(file_id), FileLookup::Unknown | FileLookup::Interrupted) {
+        if !matches!(self.catalog.get_file(file_id), FileLookup::Unknown | FileLookup::Interrupted) {
             return self.transfers.get_progress(file_id);
         }
         let waiting_reason = Some("waiting for the file's entry, which has not reached this device".to_owned());

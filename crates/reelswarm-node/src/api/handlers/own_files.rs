@@ -9,6 +9,7 @@ use reelswarm_proto::replica::{Replica, ReplicaError};
 use super::queries::list_files;
 use crate::api::context::RequestContext;
 use crate::api::messages::{Change, ListFiles, OwnFileSelector, ReshareFiles, RetractFiles, SelectedFiles};
+use crate::api::status::build_status;
 use crate::catalog::explain_error;
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::Freshness;
@@ -20,7 +21,7 @@ pub async fn retract_files(
 ) -> Result<Change<SelectedFiles>, NodeError> {
     let selection = select_files(services, &request.0, Replica::check_retraction).await?;
     if !request.0.is_dry_run {
-        services.control.retract_files(&selection.file_ids).await?;
+        services.shares.retract_files(&selection.file_ids).await?;
     }
     Ok(services.report_change(selection).await)
 }
@@ -31,7 +32,7 @@ pub async fn reshare_files(
 ) -> Result<Change<SelectedFiles>, NodeError> {
     let selection = select_files(services, &request.0, Replica::check_reshare).await?;
     if !request.0.is_dry_run {
-        services.control.reshare_files(&selection.file_ids).await?;
+        services.shares.reshare_files(&selection.file_ids).await?;
     }
     Ok(services.report_change(selection).await)
 }
@@ -42,7 +43,7 @@ async fn select_files(
     selector: &OwnFileSelector,
     check_file: fn(&Replica, FileId) -> Result<(), ReplicaError>,
 ) -> Result<SelectedFiles, NodeError> {
-    let (control, has_filter) = (&services.control, selector.tag.is_some() || selector.older_than_seconds.is_some());
+    let (catalog, has_filter) = (&services.catalog, selector.tag.is_some() || selector.older_than_seconds.is_some());
     if has_filter == (selector.file.is_some() || !selector.files.is_empty()) {
         let message = "expected either `file` or `files`, or else `tag` or `older_than_seconds`";
         return Err(NodeError::new(ErrorKind::Usage, message));
@@ -55,17 +56,17 @@ async fn select_files(
     let (mut selection, mut distinct_ids) = (SelectedFiles { file_id, ..SelectedFiles::default() }, HashSet::new());
     file_ids.retain(|&file_id| distinct_ids.insert(file_id));
     for file_id in file_ids {
-        let mut result = control.read_replica(|replica| check_file(replica, file_id));
+        let mut result = catalog.replica().read_replica(|replica| check_file(replica, file_id));
         // A stolen device chooses the tags and the time of its shares (I13).
-        if has_filter && control.read_log(|log| log.is_file_unconfirmed(file_id)) {
+        if has_filter && catalog.replica().read_log(|log| log.is_file_unconfirmed(file_id)) {
             result = Err(AuthorError::UnconfirmedFile(file_id).into());
         }
         match result {
             Ok(()) => {
                 selection.file_ids.push(file_id);
-                selection.names.push(control.get_file_name(file_id).unwrap_or_default());
+                selection.names.push(catalog.get_file_name(file_id).unwrap_or_default());
             }
-            Err(error) if has_filter => selection.warnings.push(explain_error(control, error.into()).message),
+            Err(error) if has_filter => selection.warnings.push(explain_error(catalog, error.into()).message),
             Err(error) => return Err(error.into()),
         }
         tokio::task::consume_budget().await;
@@ -74,14 +75,14 @@ async fn select_files(
 }
 
 async fn list_matching_files(services: &RequestContext, selector: &OwnFileSelector) -> Result<Vec<FileId>, NodeError> {
-    if services.control.is_removed() {
+    if services.replica.is_removed() {
         return Err(AuthorError::NotCurrent.into());
     }
     if services.freshness != Freshness::Local {
-        services.control.require_freshness(Freshness::Reconciled, None).await?;
+        services.replica.require_freshness(Freshness::Reconciled, None).await?;
     }
     let request = ListFiles {
-        sharer: Some(services.control.get_status().member_id),
+        sharer: Some(build_status(services).member_id),
         tag: selector.tag.clone(),
         max_shared_at: selector.older_than_seconds.map(|age| get_unix_seconds().saturating_sub(age.0.as_secs())),
         ..ListFiles::default()

@@ -9,14 +9,14 @@ use crate::api::messages::{
     TransferList, TransferSummary, VersionList,
 };
 use crate::api::search::FileFilter;
-use crate::api::status::NodeStatus;
+use crate::api::status::{NodeStatus, build_status};
 use crate::catalog::{FileLookup, FileSelection, FileVersions};
 use crate::data_directory::describe_damaged_records;
 use crate::error::NodeError;
 use crate::transfer::TransferProgress;
 
 pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus, NodeError> {
-    let mut status = services.control.get_status();
+    let mut status = build_status(services);
     // `doctor` has checks of its own for these conditions.
     if status.is_admin && status.unconfirmed_file_count > 0 {
         status.warnings.push(format!(
@@ -25,8 +25,8 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
             status.unconfirmed_file_count
         ));
     }
-    status.warnings.extend(status.is_admin.then(|| services.control.describe_restrictions()).flatten());
-    status.warnings.extend(services.control.describe_missed_members());
+    status.warnings.extend(status.is_admin.then(|| services.catalog.describe_restrictions()).flatten());
+    status.warnings.extend(services.catalog.describe_missed_members());
     status.warnings.extend(describe_damaged_records(&services.data_directory).await);
     status.warnings.extend(services.metrics_error.lock().clone());
     status.warnings.extend(list_fleet_warnings(services, status.is_admin));
@@ -34,8 +34,8 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
 }
 
 pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileSelection, NodeError> {
-    let control = services.control.clone();
-    let sharer_devices = request.sharer.as_deref().map(|sharer| control.list_sharer_devices(sharer)).transpose()?;
+    let catalog = services.catalog.clone();
+    let sharer_devices = request.sharer.as_deref().map(|sharer| catalog.list_sharer_devices(sharer)).transpose()?;
     // A scan of a large index would delay the transfers that share this worker thread.
     let search = tokio::task::spawn_blocking(move || {
         let filter = FileFilter::new(&request, sharer_devices);
@@ -45,21 +45,24 @@ pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileS
             FileOrder::Largest => file.size_bytes,
         };
         let page = request.offset..request.offset.saturating_add(request.limit.unwrap_or(usize::MAX));
-        control.search_files(|file| filter.is_match(file), get_priority, page)
+        catalog.search_files(|file| filter.is_match(file), get_priority, page)
     });
     search.await.map_err(NodeError::other)
 }
 
 pub async fn list_seeders(services: &Services, request: ListSeeders) -> Result<SeederList, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
-    let control = &services.control;
-    let seeders =
-        if request.should_probe { control.probe_seeders(file_id).await } else { control.list_seeders(file_id) };
+    let file_id = services.catalog.resolve_file(&request.file)?;
+    let catalog = &services.catalog;
+    let seeders = if request.should_probe {
+        catalog.probe_seeders(&services.rpc, file_id).await
+    } else {
+        catalog.list_seeders(file_id)
+    };
     Ok(SeederList { seeders: seeders? })
 }
 
 pub async fn list_versions(services: &Services, request: ListVersions) -> Result<VersionList, NodeError> {
-    Ok(VersionList { versions: FileVersions(&services.control).list_versions(&request.file)? })
+    Ok(VersionList { versions: FileVersions(&services.catalog).list_versions(&request.file)? })
 }
 
 pub async fn list_transfers(services: &Services, _: ListTransfers) -> Result<TransferList, NodeError> {
@@ -69,12 +72,12 @@ pub async fn list_transfers(services: &Services, _: ListTransfers) -> Result<Tra
 }
 
 pub async fn get_progress(services: &Services, request: GetProgress) -> Result<FileProgress, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+    let file_id = services.catalog.resolve_file(&request.file)?;
     Ok(FileProgress { file_id, transfer: services.get_progress(file_id) })
 }
 
 fn summarize_transfer(services: &Services, progress: TransferProgress) -> TransferSummary {
-    let name = match services.control.get_file(progress.file_id) {
+    let name = match services.catalog.get_file(progress.file_id) {
         FileLookup::Offered(file) | FileLookup::Shared(file) => Some(file.name),
         _ => None,
     };

@@ -20,7 +20,7 @@ use crate::transfer::{RangeReader, Transfers};
 const TIMEOUT_ADVICE: &str = "run the command again when a seeder is online";
 
 pub async fn list_contents(services: &RequestContext, request: ListContents) -> Result<Contents, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+    let file_id = services.catalog.resolve_file(&request.file)?;
     let listing = services.transfers.read_listing(file_id, TrafficClass::Playback);
     let (listing, _) = services.run_transfer(file_id, services.deadline, TIMEOUT_ADVICE, listing).await?;
     Ok(Contents { file_id, entries: listing.iter_items().map(describe_item).collect() })
@@ -44,12 +44,12 @@ pub async fn play_file(services: &RequestContext, request: PlayFile) -> Result<P
     let (size_bytes, layout, freshness) = (offsets.end - offsets.start, reader.layout(), services.freshness);
     let media = Media { file_id, layout, offsets, name: name.clone(), freshness, accepts_unconfirmed };
     let url = services.playback.grant_address(media, reader).await?;
-    services.control.audit_log().record_action(AuditAction::Play, Some(file_id), name);
+    services.audit_log.record_action(AuditAction::Play, Some(file_id), name);
     Ok(PlaybackAddress {
         file_id,
         url,
         size_bytes,
-        warnings: Vec::from_iter(FileVersions(&services.control).check_latest(file_id)),
+        warnings: Vec::from_iter(FileVersions(&services.catalog).check_latest(file_id)),
     })
 }
 

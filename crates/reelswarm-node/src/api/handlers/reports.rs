@@ -12,11 +12,11 @@ use crate::error::NodeError;
 use crate::file_events::EventPage;
 
 pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<Delivery, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
-    let seeders = services.control.list_seeders(file_id)?;
+    let file_id = services.catalog.resolve_file(&request.file)?;
+    let seeders = services.catalog.list_seeders(file_id)?;
     let fetcher_counts =
         if request.is_local { BTreeMap::new() } else { services.transfers.count_fetchers(file_id).await };
-    let sites = services.control.get_group_view().list_site_devices().into_iter().map(|(site, devices)| {
+    let sites = services.replica.get_group_view().list_site_devices().into_iter().map(|(site, devices)| {
         let complete_count = seeders.iter().filter(|seeder| seeder.site == site).count();
         // Another device reports the number of fetchers, and it may be stale.
         let fetching_count = fetcher_counts.get(&site).map_or(0, |count| *count as usize);
@@ -27,13 +27,13 @@ pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<D
 }
 
 pub async fn list_audit_records(services: &Services, request: ListAuditRecords) -> Result<AuditPage, NodeError> {
-    let (mut records, next_cursor) = services.control.read_audit_page(request.cursor).await?;
+    let (mut records, next_cursor) = services.audit_log.read_page(request.cursor).await?;
     records.retain(|record| record.recorded_at >= request.min_recorded_at);
     Ok(AuditPage { records, next_cursor })
 }
 
 pub async fn list_events(services: &RequestContext, request: ListEvents) -> Result<EventPage, NodeError> {
-    let events = services.control.file_events();
+    let events = &services.file_events;
     let page = events.read_page(request.since)?;
     if !request.should_wait || !page.events.is_empty() {
         return Ok(page);

@@ -15,7 +15,7 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
     let copy_count = request.copy_count.unwrap_or(MIN_COPY_COUNT);
     let tags = request.tags.iter().map(|tag| tag.trim().to_owned()).collect();
     let link_policy = LinkPolicy::new(request.follow_links);
-    let versions = FileVersions(&services.control);
+    let versions = FileVersions(&services.catalog);
     let replaced_id = match &request.replaces {
         Some(selector) => Some(services.resolve_with(|| versions.resolve_replaced(selector)).await?),
         None => None,
@@ -31,27 +31,27 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
     };
     let (file_id, mut warnings) = services.transfers.start_share(options).await?;
     warnings.extend(replaced_id.and_then(|_| versions.check_latest(file_id)));
-    Ok(ShareStatus { warnings, ..services.control.get_share_status(file_id)? })
+    Ok(ShareStatus { warnings, ..services.shares.get_share_status(file_id)? })
 }
 
 pub async fn get_share_status(services: &RequestContext, request: GetShareStatus) -> Result<ShareStatus, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+    let file_id = services.catalog.resolve_file(&request.file)?;
     if request.should_wait
-        && let Some(result) = services.deadline.run_future(services.control.wait_until_settled(file_id)).await
+        && let Some(result) = services.deadline.run_future(services.shares.wait_until_settled(file_id)).await
     {
         return result;
     }
-    let mut status = services.control.get_share_status(file_id)?;
+    let mut status = services.shares.get_share_status(file_id)?;
     if status.state != ShareState::Pending {
-        status.key_holders = services.deadline.run_future(services.control.probe_key_holders(file_id)).await.flatten();
+        status.key_holders = services.deadline.run_future(services.shares.probe_key_holders(file_id)).await.flatten();
     }
     Ok(status)
 }
 
 pub async fn list_shares(services: &Services, _: ListShares) -> Result<ShareList, NodeError> {
-    Ok(ShareList { shares: services.control.list_unsaved_shares() })
+    Ok(ShareList { shares: services.shares.list_unsaved_shares() })
 }
 
 pub async fn dismiss_share(services: &Services, request: DismissShare) -> Result<FileReference, NodeError> {
-    Ok(FileReference { file_id: services.control.dismiss_share(&request.file).await? })
+    Ok(FileReference { file_id: services.shares.dismiss_share(&request.file).await? })
 }

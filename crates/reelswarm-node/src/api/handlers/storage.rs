@@ -10,18 +10,17 @@ use crate::api::messages::{
     CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
     ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
 };
-use crate::catalog::FileLookup;
+use crate::catalog::{FileLookup, name_devices};
 use crate::copies::{DrainStatus, ScrubReport};
 use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
-use crate::fleet::name_devices;
 use crate::replica::Freshness;
 use crate::retention::RecoverySearch;
 use crate::sharing::AtRiskFile;
 
 pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<FileReference, NodeError> {
     let file_id = services.resolve_file(&request.file).await?;
-    if matches!(services.control.get_file(file_id), FileLookup::Unknown) {
+    if matches!(services.catalog.get_file(file_id), FileLookup::Unknown) {
         let message = format!("file {file_id} is not in the index; `reelswarm list` shows the live files");
         return Err(NodeError::new(ErrorKind::UnknownFile, message));
     }
@@ -33,26 +32,26 @@ pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<F
             services.transfers.fetch_live_ciphertext(file_id),
         )
         .await?;
-    services.control.seed_file(file_id).await.map(|()| FileReference { file_id })
+    services.copies.seed_file(file_id).await.map(|()| FileReference { file_id })
 }
 
 pub async fn unseed_file(services: &RequestContext, request: UnseedFile) -> Result<FileReference, NodeError> {
     let file_id = services.resolve_file(&request.file).await?;
-    services.control.unseed_file(file_id).await.map(|()| FileReference { file_id })
+    services.copies.unseed_file(file_id).await.map(|()| FileReference { file_id })
 }
 
 pub async fn collect_garbage(services: &Services, _: CollectGarbage) -> Result<GarbageReport, NodeError> {
-    let (freed_bytes, unconfirmed_copy_count) = services.control.collect_confirmed_garbage().await?;
+    let (freed_bytes, unconfirmed_copy_count) = services.cache_review.collect_confirmed_garbage().await?;
     Ok(GarbageReport { freed_bytes, unconfirmed_copy_count })
 }
 
 pub async fn scrub_store(services: &Services, _: ScrubStore) -> Result<ScrubReport, NodeError> {
-    services.control.scrub_store().await
+    services.copies.scrub_store().await
 }
 
 pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Result<FileList<AtRiskFile>, NodeError> {
-    let mut files = services.control.list_at_risk_files();
-    services.control.add_key_risks(&mut files).await;
+    let mut files = services.shares.list_at_risk_files();
+    services.shares.add_key_risks(&mut files).await;
     Ok(FileList { files })
 }
 
@@ -60,25 +59,25 @@ pub async fn set_draining(services: &Services, request: SetDraining) -> Result<D
     if request.is_draining {
         wait_until_pins_known(services, Deadline::new(None)).await?;
     }
-    services.control.set_draining(request.is_draining).await.map(|()| services.control.get_drain_status())
+    services.copies.set_draining(request.is_draining).await.map(|()| services.copies.get_drain_status())
 }
 
 pub async fn get_drain_status(services: &Services, request: GetDrainStatus) -> Result<DrainStatus, NodeError> {
     let deadline = Deadline::new(request.timeout_seconds);
-    if services.control.get_drain_status().is_draining {
+    if services.copies.get_drain_status().is_draining {
         wait_until_pins_known(services, deadline).await?;
     }
     if request.should_wait {
-        deadline.run_future(services.control.wait_until_drained()).await;
+        deadline.run_future(services.copies.wait_until_drained()).await;
     }
-    Ok(DrainStatus { waiting_reason: describe_missing_upgrades(services), ..services.control.get_drain_status() })
+    Ok(DrainStatus { waiting_reason: describe_missing_upgrades(services), ..services.copies.get_drain_status() })
 }
 
 /// Earlier releases can neither take nor confirm the pin of a retracted file.
 const RETAINED_PIN_WIRE_VERSION: u16 = 4;
 
 fn describe_missing_upgrades(services: &Services) -> Option<String> {
-    let tasks = services.control.read_replica(|replica| replica.list_retained_pin_tasks());
+    let tasks = services.replica.read_replica(|replica| replica.list_retained_pin_tasks());
     let file_count = tasks.iter().filter(|task| task.action == RetainedPinAction::Handover).count();
     let mut devices = services.fleet.list_outdated_devices();
     devices.retain(|outdated| outdated.wire_version < RETAINED_PIN_WIRE_VERSION);
@@ -93,12 +92,12 @@ fn describe_missing_upgrades(services: &Services) -> Option<String> {
 
 /// A database that was restored from a backup learns of its later pins from the group.
 async fn wait_until_pins_known(services: &Services, deadline: Deadline) -> Result<(), NodeError> {
-    if !services.control.has_reconciled() {
-        deadline.run_future(services.control.wait_until_synced()).await;
+    if !services.replica.has_reconciled() {
+        deadline.run_future(services.replica.wait_until_synced()).await;
     }
     let message = "this device has not reached the group since it started, so it cannot tell which copies it must \
                    hand over; connect it and run `reelswarm drain` again";
-    services.control.has_reconciled().then_some(()).ok_or_else(|| NodeError::new(ErrorKind::Timeout, message))
+    services.replica.has_reconciled().then_some(()).ok_or_else(|| NodeError::new(ErrorKind::Timeout, message))
 }
 
 pub async fn list_recoverable_files(
@@ -110,7 +109,7 @@ pub async fn list_recoverable_files(
 }
 
 fn create_search(services: &RequestContext) -> RecoverySearch {
-    RecoverySearch::new(services.control.clone(), services.transport.clone(), services.freshness == Freshness::Local)
+    RecoverySearch::new(services.rpc.clone(), services.freshness == Freshness::Local)
 }
 
 pub async fn recover_file(services: &RequestContext, request: RecoverFile) -> Result<FetchedFile, NodeError> {

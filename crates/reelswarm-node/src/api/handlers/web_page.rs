@@ -14,7 +14,7 @@ use crate::local_path::LocalPath;
 const MAX_DIRECTORY_ENTRY_COUNT: usize = 2_000;
 
 pub async fn open_web_page(services: &Services, _: OpenWebPage) -> Result<WebPageAddress, NodeError> {
-    services.web_page.open_port(&services.control).await
+    services.web_page.open_port(&services.catalog).await
 }
 
 /// A browser's own file dialog does not reveal paths, so the page has a picker that lists directories through the API.

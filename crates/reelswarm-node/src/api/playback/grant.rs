@@ -12,8 +12,7 @@ use tokio::sync::SetOnce;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::catalog::FileVersions;
-use crate::control::Control;
+use crate::catalog::{Catalog, FileVersions};
 use crate::error::NodeError;
 use crate::replica::Freshness;
 use crate::transfer::{RangeReader, Transfers};
@@ -39,7 +38,7 @@ pub struct Grant {
     pub media: Media,
     /// Random. This type compares in constant time.
     pub token: blake3::Hash,
-    control: Control,
+    catalog: Catalog,
     transfers: Transfers,
     end_reason: SetOnce<NodeError>,
     idle_reader: Mutex<Option<AbortOnDropHandle<()>>>,
@@ -47,16 +46,16 @@ pub struct Grant {
 
 impl Grant {
     /// It ends, permanently, when a fetch of the file would, or when the only copy is lost.
-    pub fn start(media: Media, control: Control, transfers: Transfers) -> Arc<Self> {
+    pub fn start(media: Media, catalog: Catalog, transfers: Transfers) -> Arc<Self> {
         let (token, (end_reason, idle_reader)) = (blake3::Hash::from_bytes(rand::random()), Default::default());
-        let grant = Arc::new(Self { media, token, control, transfers, end_reason, idle_reader });
+        let grant = Arc::new(Self { media, token, catalog, transfers, end_reason, idle_reader });
         tokio::spawn(grant.clone().watch_log());
         grant
     }
 
     async fn watch_log(self: Arc<Self>) {
         let Media { file_id, accepts_unconfirmed, .. } = self.media;
-        let loss = async { Err::<Infallible, _>(FileVersions(&self.control).wait_for_loss(file_id).await) };
+        let loss = async { Err::<Infallible, _>(FileVersions(&self.catalog).wait_for_loss(file_id).await) };
         let withdrawal = self.transfers.run_until_withdrawn(file_id, loss);
         let Err(reason) =
             self.run_until_ended(self.transfers.run_while_confirmed(file_id, accepts_unconfirmed, withdrawal)).await;
@@ -82,7 +81,7 @@ impl Grant {
     pub async fn open_reader(&self) -> Result<RangeReader, NodeError> {
         let opening = async {
             // The device may have slept through a retraction (I4).
-            self.control.wait_until_fresh(self.media.freshness).await;
+            self.catalog.replica().wait_until_fresh(self.media.freshness).await;
             self.transfers.open_reader(self.media.file_id, TrafficClass::Playback).await
         };
         let reader = self.run_until_ended(opening).await?;

@@ -26,7 +26,7 @@ use self::grant::Grant;
 pub(super) use self::grant::Media;
 use super::tcp_server::{check_origin, serve_router};
 use crate::blocking::run_blocking;
-use crate::control::Control;
+use crate::catalog::Catalog;
 use crate::error::NodeError;
 use crate::transfer::{RangeReader, Transfers};
 
@@ -45,15 +45,15 @@ const SECURITY_HEADERS: [(&str, &str); 4] = [
 type Grants = Arc<Mutex<VecDeque<Arc<Grant>>>>;
 
 pub(super) struct PlaybackServer {
-    control: Control,
+    catalog: Catalog,
     transfers: Transfers,
     grants: Grants,
     listener: OnceCell<(SocketAddr, AbortOnDropHandle<Infallible>)>,
 }
 
 impl PlaybackServer {
-    pub fn new(control: Control, transfers: Transfers) -> Self {
-        Self { control, transfers, grants: Grants::default(), listener: OnceCell::new() }
+    pub fn new(catalog: Catalog, transfers: Transfers) -> Self {
+        Self { catalog, transfers, grants: Grants::default(), listener: OnceCell::new() }
     }
 
     /// Returns the URL of `media`, which is the same for as long as it lasts. `reader` is one of its file.
@@ -62,7 +62,7 @@ impl PlaybackServer {
         let mut grants = self.grants.lock();
         let grant = match grants.iter().position(|grant| grant.media == media && !grant.has_ended()) {
             Some(index) => grants.remove(index).expect("`index` is in range"),
-            None => Grant::start(media, self.control.clone(), self.transfers.clone()),
+            None => Grant::start(media, self.catalog.clone(), self.transfers.clone()),
         };
         if grants.len() == MAX_ADDRESS_COUNT {
             grants

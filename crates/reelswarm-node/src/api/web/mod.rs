@@ -21,7 +21,7 @@ use self::guard::Guard;
 use super::messages::WebPageAddress;
 use super::tcp_server::serve_router;
 use crate::blocking::run_blocking;
-use crate::control::Control;
+use crate::catalog::Catalog;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
@@ -33,10 +33,10 @@ const TOKEN_BYTES: usize = 32;
 pub(super) struct WebPage {
     data_directory: DataDirectory,
     address: OnceCell<WebPageAddress>,
-    sender: mpsc::Sender<(TcpListener, Guard, Control)>,
+    sender: mpsc::Sender<(TcpListener, Guard, Catalog)>,
 }
 
-pub(super) struct WebServer(mpsc::Receiver<(TcpListener, Guard, Control)>);
+pub(super) struct WebServer(mpsc::Receiver<(TcpListener, Guard, Catalog)>);
 
 impl WebPage {
     pub(super) fn new(data_directory: DataDirectory) -> (Self, WebServer) {
@@ -45,11 +45,11 @@ impl WebPage {
     }
 
     /// Returns the same address until the daemon stops.
-    pub(super) async fn open_port(&self, control: &Control) -> Result<WebPageAddress, NodeError> {
-        self.address.get_or_try_init(|| self.bind_listener(control)).await.cloned()
+    pub(super) async fn open_port(&self, catalog: &Catalog) -> Result<WebPageAddress, NodeError> {
+        self.address.get_or_try_init(|| self.bind_listener(catalog)).await.cloned()
     }
 
-    async fn bind_listener(&self, control: &Control) -> Result<WebPageAddress, NodeError> {
+    async fn bind_listener(&self, catalog: &Catalog) -> Result<WebPageAddress, NodeError> {
         let describe_error = |error| NodeError::from_io("cannot open a loopback port for the web page", error);
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.map_err(describe_error)?;
         let host = listener.local_addr().map_err(describe_error)?;
@@ -64,7 +64,7 @@ impl WebPage {
             write_launch_file(&address).map(|()| address).map_err(describe_io_error("write", &launch_path))
         })
         .await?;
-        let result = self.sender.try_send((listener, Guard::new(host, &token), control.clone()));
+        let result = self.sender.try_send((listener, Guard::new(host, &token), catalog.clone()));
         result.map(|()| address).map_err(|_| NodeError::daemon_stopping())
     }
 }
@@ -72,11 +72,11 @@ impl WebPage {
 impl WebServer {
     /// Serves the port once it is open, until the future is dropped.
     pub(super) async fn serve_page(mut self, api_router: Router) -> Result<(), NodeError> {
-        let Some((listener, guard, control)) = self.0.recv().await else { return Ok(()) };
+        let Some((listener, guard, catalog)) = self.0.recv().await else { return Ok(()) };
         let guard = Arc::new(guard);
         // The assets contain no data of the group, and a browser cannot attach the token to a navigation.
         let router = api_router
-            .merge(page_routes::build_page_router(control))
+            .merge(page_routes::build_page_router(catalog))
             .layer(from_fn_with_state(guard.clone(), guard::require_token))
             .merge(assets::build_asset_router())
             .layer(from_fn_with_state(guard, guard::enforce_same_origin));

@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::api::messages::{EmptyReply, ErrorReply, FileReference};
-use crate::control::Control;
+use crate::catalog::Catalog;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
 
@@ -35,25 +35,25 @@ struct FileAccess {
     has_output: bool,
 }
 
-pub(super) fn build_page_router(control: Control) -> Router {
+pub(super) fn build_page_router(catalog: Catalog) -> Router {
     Router::new()
         .route("/v1/page/file-access", get(get_file_access))
         .route("/v1/page/directory", post(create_directory))
-        .with_state(control)
+        .with_state(catalog)
 }
 
 async fn get_file_access(
-    State(control): State<Control>,
+    State(catalog): State<Catalog>,
     query: Result<Query<FileReference>, QueryRejection>,
 ) -> Reply<FileAccess> {
     let file_id = query.map_err(refuse_request)?.file_id;
-    let is_key_missing = control.unwrap_file_key(file_id).is_err_and(|error| error.kind == ErrorKind::NotPermitted);
-    control.read_replica(|replica| {
+    let is_key_missing = catalog.unwrap_file_key(file_id).is_err_and(|error| error.kind == ErrorKind::NotPermitted);
+    catalog.replica().read_replica(|replica| {
         let log = replica.log();
         let is_sharer = |device_id| log.get_member_id(device_id) == log.get_member_id(file_id.device());
         let is_sharer_removed = !log.iter_current_device_ids().any(is_sharer);
         Ok(Json(FileAccess {
-            is_own: is_sharer(control.device_id()),
+            is_own: is_sharer(catalog.replica().device_id()),
             is_key_missing,
             is_unconfirmed: replica.is_delivery_unconfirmed(file_id),
             is_sharer_removed,

@@ -18,8 +18,8 @@ use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState, li
 use crate::automation::table::RuleContext;
 use crate::automation::version_stacks::{VersionStacks, build_key};
 use crate::automation::versions::ShareVersions;
+use crate::catalog::Catalog;
 use crate::config::Watch;
-use crate::control::Control;
 use crate::data_directory::{decode_line, describe_io_error};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
@@ -66,30 +66,33 @@ async fn migrate_state(
     rule: &Watch,
     context: &RuleContext,
 ) -> Result<WatchState, NodeError> {
-    let (control, state_path) = (&context.environment.control, &context.state_path);
+    let (environment, state_path) = (&context.environment, &context.state_path);
     // Own shares that only the catch-up brings show a restore.
-    let known_numbers = list_own_share_numbers(control);
-    control.wait_until_fresh(Freshness::Reconciled).await;
+    let known_numbers = list_own_share_numbers(&environment.replica);
+    environment.replica.wait_until_fresh(Freshness::Reconciled).await;
     context.wait_for_volume().await;
     let metadata = tokio::fs::metadata(state_path).await.map_err(describe_io_error("inspect", state_path))?;
     let saved_at = metadata.modified().map_err(describe_io_error("inspect", state_path))?;
     // A restore can keep the mtime, but not the ctime.
     let installed_at = SystemTime::UNIX_EPOCH + Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
     if let Some((version, file_id)) = earlier.sealing
-        && control.wait_until(|| poll_sealing(control, file_id)).await.is_ok()
+        && environment.replica.wait_until(|| poll_sealing(environment, file_id)).await.is_ok()
     {
         earlier.handled_versions.insert(version);
-        earlier.shares.add_share(control, file_id, false);
+        earlier.shares.add_share(&environment.catalog, file_id, false);
     }
-    let mut state =
-        WatchState::new(DirectoryIdentity::read(&rule.directory).await?, read_marker_time(state_path).await?, control);
+    let mut state = WatchState::new(
+        DirectoryIdentity::read(&rule.directory).await?,
+        read_marker_time(state_path).await?,
+        &environment.replica,
+    );
     let is_other_volume = earlier.mount_point.as_ref().is_some_and(|path| *path != state.directory.mount_point);
     for path in rule.list_items().await? {
         let fingerprint = rule.inspect_item(&path).await.ok();
         let status = match &fingerprint {
             Some(fingerprint) if earlier.is_handled(rule, &path, fingerprint, saved_at).await => {
                 let file_id = earlier.shares.get_last_share(&path.file_name().unwrap_or_default().to_string_lossy());
-                match file_id.and_then(|file_id| match_share(control, file_id, fingerprint)) {
+                match file_id.and_then(|file_id| match_share(&environment.catalog, file_id, fingerprint)) {
                     Some(share) => {
                         let files = rule.read_item(&path, FileIdentities::read).await.ok();
                         ItemStatus::Shared(Box::new(ItemShare { files, ..share }))
@@ -110,12 +113,12 @@ async fn migrate_state(
 }
 
 /// The last share of an item can have an earlier state of it, if a later one was retracted or a rollback was ignored.
-fn match_share(control: &Control, file_id: FileId, fingerprint: &Fingerprint) -> Option<ItemShare> {
-    let description = control.read_log(|log| log.get_file(file_id))?.description;
+fn match_share(catalog: &Catalog, file_id: FileId, fingerprint: &Fingerprint) -> Option<ItemShare> {
+    let description = catalog.replica().read_log(|log| log.get_file(file_id))?.description;
     let precedes_share = |time: SystemTime| {
         time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() < description.shared_at_unix_seconds
     };
-    let share = ItemShare::from_log(control, file_id);
+    let share = ItemShare::from_log(catalog, file_id);
     let has_size = description.kind == ShareKind::Directory || description.size_bytes == fingerprint.size_bytes;
     let digest = share.digest.filter(|_| precedes_share(fingerprint.changed_at));
     (has_size && precedes_share(fingerprint.modified_at)).then_some(ItemShare { digest, ..share })

@@ -43,7 +43,6 @@ use super::version_stacks::{VersionStacks, build_key};
 use super::{Environment, RuleDetails, check_rule_directories};
 use crate::blocking::run_blocking;
 use crate::config::{Label, Watch};
-use crate::control::Control;
 use crate::data_directory::{check_inner_volumes, check_volume, describe_io_error};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
@@ -79,7 +78,7 @@ impl Rule for Watch {
         self.check_subscriptions(context).await?;
         let (directory, marker_time) =
             (DirectoryIdentity::read(&self.directory).await?, read_marker_time(&context.state_path).await?);
-        let mut state = WatchState::new(directory, marker_time, &context.environment.control);
+        let mut state = WatchState::new(directory, marker_time, &context.environment.replica);
         (state.marks_shares, state.generation) = (true, find_generation(context));
         state.stacks = VersionStacks::load_inherited(&context.state_path, &state.directory.path).await?;
         let paths = self.list_items().await?;
@@ -122,7 +121,7 @@ impl Rule for Watch {
         let mut watcher =
             Watcher { rule: self, context, state, is_dirty: false, outage_count: None, observations: BTreeMap::new() };
         watcher.reconcile_with_log().await?;
-        watcher.follow_log_until(context.environment.control.wait_until_fresh(Freshness::Reconciled)).await?;
+        watcher.follow_log_until(context.environment.replica.wait_until_fresh(Freshness::Reconciled)).await?;
         watcher.record_outcome().await?;
         let mut rescan_time = Instant::now();
         loop {
@@ -130,7 +129,7 @@ impl Rule for Watch {
             watcher.check_not_paused().await?;
             let should_rescan = Instant::now() >= rescan_time;
             let file_count = watcher.poll_items(should_rescan).await?;
-            if watcher.state.retract_premature_shares(&context.environment.control).await? {
+            if watcher.state.retract_premature_shares(&context.environment).await? {
                 watcher.save_state().await?;
             }
             if should_rescan {
@@ -214,7 +213,7 @@ impl Watcher<'_> {
     }
 
     async fn reconcile_with_log(&mut self) -> Result<(), NodeError> {
-        if self.state.reconcile_with_log(&self.context.environment.control) { self.save_state().await } else { Ok(()) }
+        if self.state.reconcile_with_log(&self.context.environment.replica) { self.save_state().await } else { Ok(()) }
     }
 
     /// Inspects the handled items only if `should_rescan` is set. Returns the number of files in all items.
@@ -270,12 +269,12 @@ impl Watcher<'_> {
 
     /// Forgets each share that has failed after sealing, so that its item is shared again.
     fn check_pending_shares(&mut self, paths: &BTreeSet<PathBuf>) {
-        let control = &self.context.environment.control;
+        let environment = &self.context.environment;
         for path in paths {
             let share = self.get_record(path).and_then(ItemRecord::get_share);
             let Some(file_id) = share.filter(|share| share.is_pending).map(|share| share.file_id) else { continue };
-            let share_state = control.get_share_status(file_id).map(|status| status.state);
-            let file_state = control.read_log(|log| log.get_file_state(file_id));
+            let share_state = environment.shares.get_share_status(file_id).map(|status| status.state);
+            let file_state = environment.replica.read_log(|log| log.get_file_state(file_id));
             if share_state == Ok(ShareState::Pending) && file_state != FileState::Unknown {
                 continue;
             }
@@ -441,7 +440,7 @@ impl Watcher<'_> {
         if !stacks.contains_item(path) {
             stacks.start_stack(path, shares.get_last_share(path.file_name()?.to_str()?)?);
         }
-        self.context.environment.control.read_log(|log| stacks.select_replaced(log, path))
+        self.context.environment.replica.read_log(|log| stacks.select_replaced(log, path))
     }
 
     /// Waits until the share of `state.intent` is sealed or has failed, and returns the cause of a failure.
@@ -449,23 +448,27 @@ impl Watcher<'_> {
         let Some(intent @ ShareIntent { file_id: Some(file_id), .. }) = self.state.intent.clone() else {
             return Ok(None);
         };
-        let control = &self.context.environment.control;
-        self.state.reconcile_with_log(control);
+        let environment = &self.context.environment;
+        self.state.reconcile_with_log(&environment.replica);
         self.save_state().await?;
-        let error = control.wait_until(|| poll_sealing(control, file_id)).await.err();
+        let error = environment.replica.wait_until(|| poll_sealing(environment, file_id)).await.err();
         let ShareIntent { path, fingerprint, files, has_same_files, is_first_version, .. } = intent;
         if is_first_version {
             self.state.stacks.start_stack(&path, file_id);
         }
         if error.is_none() {
-            let mut share = ItemShare { is_pending: true, files: Some(files), ..ItemShare::from_log(control, file_id) };
+            let mut share = ItemShare {
+                is_pending: true,
+                files: Some(files),
+                ..ItemShare::from_log(&environment.catalog, file_id)
+            };
             if share.digest.is_none() {
                 let digest = self.hash_item(&path).await.ok();
                 let is_unchanged = self.rule.inspect_item(&path).await.is_ok_and(|actual| actual == fingerprint);
                 share.digest = digest.filter(|_| is_unchanged);
             }
             self.set_record(&path, ItemRecord::new(Some(fingerprint), ItemStatus::Shared(Box::new(share))));
-            self.state.shares.add_share(control, file_id, has_same_files);
+            self.state.shares.add_share(&environment.catalog, file_id, has_same_files);
         }
         self.state.intent = None;
         self.save_state().await.map(|()| error)
@@ -494,9 +497,9 @@ fn describe_defect(path: &Path, defect: &str) -> NodeError {
 }
 
 /// Returns `None` during sealing. A retraction counts as success, so that the watch does not undo it.
-fn poll_sealing(control: &Control, file_id: FileId) -> Option<Result<(), NodeError>> {
-    let failure = control.get_share_status(file_id).ok().filter(|status| status.state == ShareState::Failed);
-    match control.read_log(|log| log.get_file_state(file_id)) {
+fn poll_sealing(environment: &Environment, file_id: FileId) -> Option<Result<(), NodeError>> {
+    let failure = environment.shares.get_share_status(file_id).ok().filter(|status| status.state == ShareState::Failed);
+    match environment.replica.read_log(|log| log.get_file_state(file_id)) {
         FileState::Offered if failure.is_none() => None,
         FileState::Offered | FileState::Abandoned | FileState::Unknown => {
             let reason = failure.and_then(|status| status.reason);

@@ -36,14 +36,14 @@ fn get_rule_id(state_path: &Path) -> String {
 }
 
 fn has_other_device(environment: &Environment) -> bool {
-    environment.control.read_log(|log| log.current_device_count() > 1)
+    environment.replica.read_log(|log| log.current_device_count() > 1)
 }
 
 /// Returns the generation of a watch that is known to be in use now, or `None` if no other device could store its removal.
 pub(super) fn find_generation(context: &RuleContext) -> Option<u32> {
     let (environment, rule_id) = (&context.environment, get_rule_id(&context.state_path));
     has_other_device(environment)
-        .then(|| environment.control.read_replica(|replica| replica.get_author().find_watch_generation(&rule_id)))
+        .then(|| environment.replica.read_replica(|replica| replica.get_author().find_watch_generation(&rule_id)))
 }
 
 /// Returns whether the log has the removal of the watch whose state was at `state_path`. A repetition writes nothing.
@@ -54,10 +54,10 @@ pub(super) async fn publish_removal(environment: &Environment, state_path: &Path
         Some(generation) => generation,
         None if is_repetition => return false,
         // A backup can have an earlier state of this watch, which had a generation.
-        None => environment.control.read_replica(|replica| replica.get_author().find_watch_generation(&rule_id)),
+        None => environment.replica.read_replica(|replica| replica.get_author().find_watch_generation(&rule_id)),
     };
     let result =
-        timeout(WRITE_TIMEOUT, environment.control.run_command(Command::RemoveWatch { rule_id, generation })).await;
+        timeout(WRITE_TIMEOUT, environment.replica.run_command(Command::RemoveWatch { rule_id, generation })).await;
     let Err(error) = result.map_err(NodeError::other).flatten() else { return true };
     tracing::warn!(?state_path, reason = ?error.message, "cannot publish the removal of a watch");
     false
@@ -92,7 +92,7 @@ impl Watcher<'_> {
         let is_removed = |generation| {
             context
                 .environment
-                .control
+                .replica
                 .read_replica(|replica| replica.get_author().is_watch_removed(&rule_id, generation))
         };
         if tombstones.iter().any(|(_, modified_at)| !state.superseded_tombstones.contains(modified_at))

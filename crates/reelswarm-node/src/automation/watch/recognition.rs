@@ -62,9 +62,9 @@ impl Watcher<'_> {
         let UnknownShares { file_ids, earlier_shares, .. } = &mut self.state.unknown_shares;
         for (name, file_id) in std::mem::take(earlier_shares).into_iter().chain(std::mem::take(file_ids)) {
             let has_origin = self.context.environment.transfers.has_origin(file_id, &self.rule.build_origin(&name));
-            let control = &self.context.environment.control;
+            let replica = &self.context.environment.replica;
             let has_live_stack =
-                control.read_log(|log| self.state.stacks.select_replaced(log, name.as_ref())).is_some();
+                replica.read_log(|log| self.state.stacks.select_replaced(log, name.as_ref())).is_some();
             if has_origin == Some(true) && !has_live_stack {
                 self.state.stacks.start_stack(name.as_ref(), self.find_first_version(file_id));
             }
@@ -76,7 +76,7 @@ impl Watcher<'_> {
 
     /// Returns `file_id` if the first version of its stack is not listed.
     fn find_first_version(&self, file_id: FileId) -> FileId {
-        let stack = self.context.environment.control.read_log(|log| log.get_version_stack(file_id).ok());
+        let stack = self.context.environment.replica.read_log(|log| log.get_version_stack(file_id).ok());
         let mut versions = stack.iter().flat_map(|stack| stack.iter_versions());
         versions.find(|version| version.number() == 1).map_or(file_id, |version| version.file_id)
     }
@@ -103,7 +103,7 @@ impl Watcher<'_> {
             _ => return,
         };
         let share = match unknown_id {
-            Some(file_id) => Some(ItemShare::from_log(&self.context.environment.control, file_id)),
+            Some(file_id) => Some(ItemShare::from_log(&self.context.environment.catalog, file_id)),
             None => self.get_record(path).and_then(ItemRecord::get_share).cloned(),
         };
         let status = match share {
@@ -145,12 +145,12 @@ impl Watcher<'_> {
         {
             return Ok(Some(HoldReason::StaleState));
         }
-        let (control, mut digest) = (&self.context.environment.control, None);
+        let (replica, mut digest) = (&self.context.environment.replica, None);
         for earlier in self.state.earlier_versions.get(&build_key(path)).map_or(&[][..], Vec::as_slice) {
             if earlier.layout != fingerprint.layout
                 || earlier
                     .file_id
-                    .is_some_and(|file_id| !control.read_log(|log| log.get_file_state(file_id).is_retracted()))
+                    .is_some_and(|file_id| !replica.read_log(|log| log.get_file_state(file_id).is_retracted()))
             {
                 continue;
             }
@@ -230,8 +230,8 @@ impl Watcher<'_> {
         let Ok(metadata) = tokio::fs::metadata(path).await else { return Ok(false) };
         let modified_at = metadata.modified().map_err(NodeError::other)?;
         let (seconds, size_bytes) = (get_seconds(modified_at), fingerprint.size_bytes);
-        let control = &self.context.environment.control;
-        let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), control.device_id());
+        let replica = &self.context.environment.replica;
+        let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), replica.device_id());
         let has_time_and_size = move |File { description, .. }: &File| {
             description.shared_at_unix_seconds.abs_diff(seconds) <= MAX_OUTPUT_TIME_ERROR_SECONDS
                 && (description.kind == ShareKind::Directory || description.size_bytes == size_bytes)
@@ -239,7 +239,7 @@ impl Watcher<'_> {
         // A renamed copy of a listed file's output is an export. A directory has no size that would show its source.
         let is_listed_file = move |file: &File| file.description.kind == ShareKind::File && has_time_and_size(file);
         let is_marked = decode_output_time(modified_at).is_some_and(|milliseconds| is_output_time(&name, milliseconds));
-        if is_marked && scan_index(control, is_listed_file).await?.is_empty() {
+        if is_marked && scan_index(replica, is_listed_file).await?.is_empty() {
             return Ok(true);
         }
         let is_source = move |file @ File { file_id, description, .. }: &File| {
@@ -247,7 +247,7 @@ impl Watcher<'_> {
                 && (has_share_timestamp(&name, description.shared_at_unix_seconds)
                     || (file_id.device() != own_id && derive_output_name(&description.name) == name))
         };
-        Ok(!scan_index(control, is_source).await?.is_empty())
+        Ok(!scan_index(replica, is_source).await?.is_empty())
     }
 
     pub(super) async fn hash_item(&self, path: &Path) -> Result<Digest, NodeError> {

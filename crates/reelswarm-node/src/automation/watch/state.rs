@@ -14,16 +14,17 @@ use super::directory::DirectoryIdentity;
 use super::migration::read_handled_versions;
 use super::observation::MAX_CLOCK_SKEW;
 use super::pause::PauseReason;
+use crate::automation::Environment;
 use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
-use crate::catalog::FileLookup;
-use crate::control::Control;
+use crate::catalog::{Catalog, FileLookup};
 use crate::data_directory::{ChangeTime, decode_line, list_record_paths};
 use crate::error::NodeError;
 use crate::jobs::get_expected_content;
 use crate::local_path::LocalPath;
+use crate::replica::ReplicaHandle;
 
 /// A further version of an item replaces its oldest one in `earlier_versions`.
 const MAX_EARLIER_VERSION_COUNT: usize = 100;
@@ -151,9 +152,9 @@ impl ItemRecord {
 
 impl ItemShare {
     /// The log has the digest of a single file. That of a directory also covers its metadata, so it is of no use here.
-    pub fn from_log(control: &Control, file_id: FileId) -> Self {
-        let is_file = matches!(control.get_file(file_id), FileLookup::Shared(info) if info.kind == ShareKind::File);
-        let content = get_expected_content(control, file_id).ok().flatten().filter(|_| is_file);
+    pub fn from_log(catalog: &Catalog, file_id: FileId) -> Self {
+        let is_file = matches!(catalog.get_file(file_id), FileLookup::Shared(info) if info.kind == ShareKind::File);
+        let content = get_expected_content(catalog, file_id).ok().flatten().filter(|_| is_file);
         Self { file_id, is_pending: false, digest: content.map(|content| content.digest), files: None }
     }
 }
@@ -177,14 +178,14 @@ impl HoldReason {
     }
 }
 
-pub(super) fn list_own_share_numbers(control: &Control) -> ShareRanges {
-    control.read_log(|log| log.list_share_numbers(control.device_id(), &ShareRanges::default()))
+pub(super) fn list_own_share_numbers(replica: &ReplicaHandle) -> ShareRanges {
+    replica.read_log(|log| log.list_share_numbers(replica.device_id(), &ShareRanges::default()))
 }
 
 /// Whether a share of this device other than `file_ids` is retracted.
-fn has_other_retraction(control: &Control, file_ids: impl IntoIterator<Item = FileId>) -> bool {
-    let device_id = control.device_id();
-    control.read_log(|log| {
+fn has_other_retraction(replica: &ReplicaHandle, file_ids: impl IntoIterator<Item = FileId>) -> bool {
+    let device_id = replica.device_id();
+    replica.read_log(|log| {
         let mut known_ids = log.list_device_files(device_id);
         known_ids.retain(|file_id| !log.get_file_state(*file_id).is_retracted());
         known_ids.extend(file_ids.into_iter().filter(|file_id| file_id.device() == device_id));
@@ -194,7 +195,7 @@ fn has_other_retraction(control: &Control, file_ids: impl IntoIterator<Item = Fi
 }
 
 impl WatchState {
-    pub(super) fn new(directory: DirectoryIdentity, marker_time: ChangeTime, control: &Control) -> Self {
+    pub(super) fn new(directory: DirectoryIdentity, marker_time: ChangeTime, replica: &ReplicaHandle) -> Self {
         Self {
             directory,
             listed_at: SystemTime::now(),
@@ -206,7 +207,7 @@ impl WatchState {
             pause: None,
             superseded_tombstones: Vec::new(),
             unrecorded_period: None,
-            known_numbers: list_own_share_numbers(control),
+            known_numbers: list_own_share_numbers(replica),
             unknown_shares: UnknownShares::default(),
             marks_shares: false,
             shares: ShareVersions::default(),
@@ -234,14 +235,14 @@ impl WatchState {
         context: &RuleContext,
         include_existing: bool,
     ) -> Result<(), NodeError> {
-        let (control, state_path) = (&context.environment.control, &context.state_path);
+        let (replica, state_path) = (&context.environment.replica, &context.state_path);
         let directory = state_path.with_file_name("");
         let mut paths = run_blocking(move || list_record_paths(&directory)).await?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == REMOVED_EXTENSION));
         for path in paths {
             let is_same_rule = path.file_stem() == state_path.file_stem();
             let removed = Self::read_removed(path.clone()).await;
-            if removed.is_none() && is_same_rule && has_other_retraction(control, []) {
+            if removed.is_none() && is_same_rule && has_other_retraction(replica, []) {
                 // The watch was removed before its migration.
                 self.migrated_versions.extend(read_handled_versions(&path).await.unwrap_or_default());
             }
@@ -262,7 +263,7 @@ impl WatchState {
                 }
             }
             let unshared_versions =
-                if include_existing { removed.list_unshared_versions(control) } else { BTreeSet::new() };
+                if include_existing { removed.list_unshared_versions(replica) } else { BTreeSet::new() };
             self.migrated_versions.extend(removed.migrated_versions.difference(&unshared_versions));
         }
         Ok(())
@@ -270,7 +271,7 @@ impl WatchState {
 
     /// Returns the content fingerprints of the items that are known never to have been shared. The migration records an
     /// item whose share was retracted as existing too, so each retracted share has to be that of another item.
-    fn list_unshared_versions(&self, control: &Control) -> BTreeSet<Digest> {
+    fn list_unshared_versions(&self, replica: &ReplicaHandle) -> BTreeSet<Digest> {
         let earlier_shares = self
             .earlier_versions
             .iter()
@@ -279,7 +280,7 @@ impl WatchState {
             self.items.iter().filter_map(|(key, record)| Some((key.clone(), record.get_share()?.file_id)));
         let shares = self.stacks.iter_first_versions().chain(self.shares.iter_shares());
         let (shared_keys, file_ids): (BTreeSet<_>, Vec<_>) = shares.chain(earlier_shares).chain(latest_shares).unzip();
-        if has_other_retraction(control, file_ids) {
+        if has_other_retraction(replica, file_ids) {
             return BTreeSet::new();
         }
         let records = self.items.iter().filter(|(key, _)| !shared_keys.contains(*key));
@@ -296,13 +297,13 @@ impl WatchState {
     }
 
     /// No user has withdrawn such a version, so a rollback to it is shared. Returns whether `self` has changed.
-    pub(super) async fn retract_premature_shares(&mut self, control: &Control) -> Result<bool, NodeError> {
+    pub(super) async fn retract_premature_shares(&mut self, environment: &Environment) -> Result<bool, NodeError> {
         let forget_version = |file_id| {
             for versions in self.earlier_versions.values_mut() {
                 versions.retain(|version| version.file_id != Some(file_id));
             }
         };
-        self.shares.retract_premature_shares(control, forget_version).await
+        self.shares.retract_premature_shares(environment, forget_version).await
     }
 
     pub(super) fn replace_record(&mut self, key: String, record: ItemRecord) {
@@ -323,9 +324,9 @@ impl WatchState {
 
     /// Accounts for this device's share numbers that are not in `known_numbers`. One of them may be that of an `intent`
     /// whose file ID was not stored. Returns whether `self` has changed.
-    pub(super) fn reconcile_with_log(&mut self, control: &Control) -> bool {
-        let device_id = control.device_id();
-        control.read_replica(|replica| {
+    pub(super) fn reconcile_with_log(&mut self, replica: &ReplicaHandle) -> bool {
+        let device_id = replica.device_id();
+        replica.read_replica(|replica| {
             let (log, run_id) = (replica.log(), replica.get_run_id());
             let numbers = log.list_share_numbers(device_id, &self.known_numbers);
             let mut intent = self.intent.take_if(|intent| intent.file_id.is_none());

@@ -20,7 +20,7 @@ use crate::error::NodeError;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn build_name(environment: &Environment, state_path: &Path) -> String {
-    let (device_id, rule_id) = (environment.control.device_id(), state_path.file_stem().unwrap_or_default());
+    let (device_id, rule_id) = (environment.replica.device_id(), state_path.file_stem().unwrap_or_default());
     format!(".reelswarm-unwatched-{:.16}-{}", device_id.to_string(), rule_id.display())
 }
 

@@ -10,11 +10,12 @@ use tokio::time::{Instant, sleep};
 
 use super::{FREE_SPACE_INTERVAL, list_complete_copies, report_unexpected_damage};
 use crate::config::Config;
-use crate::control::Control;
+use crate::copies::Copies;
 use crate::copies::integrity::{CopyCondition, VerificationPurpose, verify_copy};
 use crate::copies::views::ScrubReport;
 use crate::data_directory::Record;
 use crate::error::NodeError;
+use crate::replica::ReplicaHandle;
 use crate::wall_clock::get_unix_seconds;
 
 /// The second attempt covers the copy that was being read when the store became unavailable.
@@ -50,15 +51,15 @@ impl ScrubProgress {
         record.map_or(Ok(Self::Running { last_file_id: None }), |(_, value)| Self::decode_stored(value))
     }
 
-    async fn save(self, control: &Control) {
+    async fn save(self, replica: &ReplicaHandle) {
         let local_records = vec![(PROGRESS_KEY.to_vec(), Some(self.encode()))];
-        if let Err(error) = control.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await {
+        if let Err(error) = replica.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await {
             tracing::debug!(%error, "cannot record the progress of the scrub");
         }
     }
 }
 
-impl Control {
+impl Copies {
     /// Checks every complete copy now, without a rate limit. An error at one copy is returned after the last copy.
     pub async fn scrub_store(&self) -> Result<ScrubReport, NodeError> {
         let (mut report, mut result) = (ScrubReport::default(), Ok(()));
@@ -69,45 +70,45 @@ impl Control {
     }
 }
 
-pub(crate) async fn run_startup_verification(control: Control) {
+pub(crate) async fn run_startup_verification(copies: Copies) {
     // The other holders replace a pin that is not announced, so these copies cannot wait.
-    let file_ids = control.read_replica(|replica| replica.list_possibly_torn_copies());
+    let file_ids = copies.replica.read_replica(|replica| replica.list_possibly_torn_copies());
     for file_id in file_ids {
-        verify_changed_copy(&control, file_id).await;
+        verify_changed_copy(&copies, file_id).await;
     }
     sleep(STARTUP_VERIFICATION_DELAY).await;
-    verify_changed_copies(&control).await;
+    verify_changed_copies(&copies).await;
 }
 
 /// Rereads each copy that another program has written since its last verification, pins first. Its commit marker proves
 /// nothing: a backup of a running daemon can have the marker without the pieces.
-async fn verify_changed_copies(control: &Control) {
-    let mut copies = control.read_replica(|replica| replica.list_local_copies());
+async fn verify_changed_copies(copies: &Copies) {
+    let mut local_copies = copies.replica.read_replica(|replica| replica.list_local_copies());
     // A copy without a recorded ctime was completed just before, or during, the backup.
-    let has_record = |file_id| control.0.verified_change_times.lock().get_time(file_id).is_some();
-    copies.sort_by_cached_key(|copy| (!copy.is_pinned, has_record(copy.file_id)));
-    for file_id in copies.into_iter().filter(|copy| copy.is_complete).map(|copy| copy.file_id) {
-        verify_changed_copy(control, file_id).await;
+    let has_record = |file_id| copies.state.verified_change_times.lock().get_time(file_id).is_some();
+    local_copies.sort_by_cached_key(|copy| (!copy.is_pinned, has_record(copy.file_id)));
+    for file_id in local_copies.into_iter().filter(|copy| copy.is_complete).map(|copy| copy.file_id) {
+        verify_changed_copy(copies, file_id).await;
     }
 }
 
-async fn verify_changed_copy(control: &Control, file_id: FileId) {
-    if !matches!(control.check_copy_presence(file_id).await, Event::CopyPresent(_)) {
-        wait_for_store(control).await;
-        if matches!(control.check_copy_content(file_id).await, Event::CopyDamaged(_)) {
-            report_unexpected_damage(control, file_id);
+async fn verify_changed_copy(copies: &Copies, file_id: FileId) {
+    if !matches!(copies.check_copy_presence(file_id).await, Event::CopyPresent(_)) {
+        wait_for_store(copies).await;
+        if matches!(copies.check_copy_content(file_id).await, Event::CopyDamaged(_)) {
+            report_unexpected_damage(copies, file_id);
         }
     }
-    control.update_replica(|replica, _| replica.set_possibly_torn(file_id, false));
+    copies.replica.update_replica(|replica, _| replica.set_possibly_torn(file_id, false));
 }
 
-async fn wait_for_store(control: &Control) {
-    while control.report_free_space().await.is_err() {
+async fn wait_for_store(copies: &Copies) {
+    while copies.report_free_space().await.is_err() {
         sleep(FREE_SPACE_INTERVAL).await;
     }
 }
 
-pub(crate) async fn run_background_scrub(control: Control, config: Config, mut progress: ScrubProgress) {
+pub(crate) async fn run_background_scrub(copies: Copies, config: Config, mut progress: ScrubProgress) {
     loop {
         let last_file_id = match progress {
             ScrubProgress::Running { last_file_id } => last_file_id,
@@ -116,10 +117,10 @@ pub(crate) async fn run_background_scrub(control: Control, config: Config, mut p
                 None
             }
         };
-        let stored_bytes = control.read_replica(|replica| replica.get_storage_status().used_bytes);
-        run_pass(&control, last_file_id, config.scrub_rate.get_bytes_per_second(stored_bytes)).await;
+        let stored_bytes = copies.replica.read_replica(|replica| replica.get_storage_status().used_bytes);
+        run_pass(&copies, last_file_id, config.scrub_rate.get_bytes_per_second(stored_bytes)).await;
         progress = ScrubProgress::Finished { unix_seconds: get_unix_seconds() };
-        progress.save(&control).await;
+        progress.save(&copies.replica).await;
     }
 }
 
@@ -133,17 +134,17 @@ async fn wait_for_next_pass(finished_at: u64, interval: Duration) {
     }
 }
 
-async fn run_pass(control: &Control, last_file_id: Option<FileId>, bytes_per_second: Option<u64>) {
+async fn run_pass(copies: &Copies, last_file_id: Option<FileId>, bytes_per_second: Option<u64>) {
     let (mut report, mut last_write_time) = (ScrubReport::default(), Instant::now());
-    for file_id in list_complete_copies(control).into_iter().filter(|file_id| Some(*file_id) > last_file_id) {
+    for file_id in list_complete_copies(copies).into_iter().filter(|file_id| Some(*file_id) > last_file_id) {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let Err(error) = scrub_copy(control, file_id, bytes_per_second, &mut report).await else { break };
+            let Err(error) = scrub_copy(copies, file_id, bytes_per_second, &mut report).await else { break };
             tracing::warn!(%file_id, %error, "cannot scrub a copy");
             // During an outage every remaining copy would fail at once, and stay unread until the next pass.
-            wait_for_store(control).await;
+            wait_for_store(copies).await;
         }
         if last_write_time.elapsed() >= PROGRESS_WRITE_INTERVAL {
-            ScrubProgress::Running { last_file_id: Some(file_id) }.save(control).await;
+            ScrubProgress::Running { last_file_id: Some(file_id) }.save(&copies.replica).await;
             last_write_time = Instant::now();
         }
     }
@@ -151,16 +152,16 @@ async fn run_pass(control: &Control, last_file_id: Option<FileId>, bytes_per_sec
 }
 
 async fn scrub_copy(
-    control: &Control,
+    copies: &Copies,
     file_id: FileId,
     bytes_per_second: Option<u64>,
     report: &mut ScrubReport,
 ) -> Result<(), NodeError> {
-    let Some(copy) = control.read_replica(|replica| replica.get_local_copy(file_id)) else { return Ok(()) };
-    let condition = verify_copy(control.store(), file_id, VerificationPurpose::Scrub { bytes_per_second }).await?;
+    let Some(copy) = copies.replica.read_replica(|replica| replica.get_local_copy(file_id)) else { return Ok(()) };
+    let condition = verify_copy(copies.store(), file_id, VerificationPurpose::Scrub { bytes_per_second }).await?;
     report.checked_file_count += 1;
     report.checked_bytes += copy.size_bytes;
-    if condition == CopyCondition::Damaged && report_unexpected_damage(control, file_id) {
+    if condition == CopyCondition::Damaged && report_unexpected_damage(copies, file_id) {
         report.damaged_files.push(file_id);
     }
     Ok(())
@@ -177,30 +178,30 @@ mod tests {
     async fn copy_that_has_changed_since_its_verification_is_reread() {
         // The verification of this copy is current, so it is not read and its damage is not found.
         let unchanged = StoreFixture::new(false).await;
-        verify_changed_copies(&unchanged.control).await;
-        assert_eq!(list_complete_copies(&unchanged.control), [unchanged.file_id]);
+        verify_changed_copies(&unchanged.copies).await;
+        assert_eq!(list_complete_copies(&unchanged.copies), [unchanged.file_id]);
 
         let restored = StoreFixture::new(true).await;
-        let path = restored.root.path().join(format!("store/{}.copy", restored.file_id));
+        let path = restored.root.join(format!("store/{}.copy", restored.file_id));
         // Longer than the resolution of the ctime.
         sleep(Duration::from_millis(50)).await;
         let file = std::fs::File::options().write(true).open(path).unwrap();
         file.write_all_at(&[0], reelswarm_crypto::MIN_PIECE_BYTES as u64).unwrap();
-        verify_changed_copies(&restored.control).await;
-        assert_eq!(list_complete_copies(&restored.control), []);
+        verify_changed_copies(&restored.copies).await;
+        assert_eq!(list_complete_copies(&restored.copies), []);
     }
 
     #[tokio::test]
     async fn pass_waits_for_an_unavailable_store() {
         let fixture = StoreFixture::new(false).await;
-        let (root, control) = (&fixture.root, fixture.control.clone());
-        let unmounted_path = root.path().with_extension("unmounted");
+        let (root, copies) = (&fixture.root, fixture.copies.clone());
+        let unmounted_path = root.with_extension("unmounted");
         std::fs::rename(root, &unmounted_path).unwrap();
         let mount_store = async {
             sleep(Duration::from_millis(500)).await;
             std::fs::rename(&unmounted_path, root).unwrap();
         };
-        tokio::join!(run_pass(&control, None, None), mount_store);
-        assert_eq!(list_complete_copies(&control), []);
+        tokio::join!(run_pass(&copies, None, None), mount_store);
+        assert_eq!(list_complete_copies(&copies), []);
     }
 }

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{list_complete_copies, report_outage};
 use crate::blocking::run_blocking;
-use crate::control::Control;
+use crate::copies::Copies;
 use crate::error::NodeError;
 
 /// A read of one block that takes this long marks the store as hung. A sleeping RAID spins up sooner.
@@ -18,18 +18,18 @@ const READ_TIMEOUT: Duration = Duration::from_secs(20);
 const TIMEOUT_STEP_COUNT: u32 = 20;
 
 /// Reads a block of another copy after each `interval`, on at most one thread.
-pub(crate) async fn run_store_monitor(control: Control, interval: Duration, max_outage_duration: Duration) {
-    let mut monitor = StoreMonitor::new(control.clone(), READ_TIMEOUT, max_outage_duration);
+pub(crate) async fn run_store_monitor(copies: Copies, interval: Duration, max_outage_duration: Duration) {
+    let mut monitor = StoreMonitor::new(copies.clone(), READ_TIMEOUT, max_outage_duration);
     for probe_index in 0usize.. {
         sleep(interval).await;
-        let (file_ids, store) = (list_complete_copies(&control), control.store().clone());
+        let (file_ids, store) = (list_complete_copies(&copies), copies.store().clone());
         let file_id = file_ids.get(probe_index % file_ids.len().max(1)).copied();
         monitor.await_probe(run_blocking(move || store.check_readable(file_id)), interval).await;
     }
 }
 
 struct StoreMonitor {
-    control: Control,
+    copies: Copies,
     read_timeout: Duration,
     max_outage_duration: Duration,
     /// For how long every probe has failed or hung. `None` after a successful one.
@@ -37,13 +37,8 @@ struct StoreMonitor {
 }
 
 impl StoreMonitor {
-    fn new(control: Control, read_timeout: Duration, max_outage_duration: Duration) -> Self {
-        Self {
-            control,
-            read_timeout,
-            max_outage_duration: max_outage_duration.max(read_timeout),
-            outage_duration: None,
-        }
+    fn new(copies: Copies, read_timeout: Duration, max_outage_duration: Duration) -> Self {
+        Self { copies, read_timeout, max_outage_duration: max_outage_duration.max(read_timeout), outage_duration: None }
     }
 
     /// `interval` is the time since the end of the previous probe.
@@ -56,12 +51,12 @@ impl StoreMonitor {
             }
             wait_duration += step_duration;
             if wait_duration >= self.read_timeout {
-                self.control.set_store_hung(true);
+                self.copies.set_store_hung(true);
             }
             self.extend_outage(step_duration);
         };
         if wait_duration >= self.read_timeout {
-            self.control.set_store_hung(false);
+            self.copies.set_store_hung(false);
         }
         match result {
             Ok(()) => self.outage_duration = None,
@@ -72,8 +67,8 @@ impl StoreMonitor {
     fn extend_outage(&mut self, duration: Duration) {
         self.outage_duration = Some(self.outage_duration.map_or(Duration::ZERO, |total| total + duration));
         if self.outage_duration >= Some(self.max_outage_duration) {
-            for file_id in list_complete_copies(&self.control) {
-                report_outage(&self.control, file_id);
+            for file_id in list_complete_copies(&self.copies) {
+                report_outage(&self.copies, file_id);
             }
         }
     }
@@ -87,20 +82,20 @@ mod tests {
     #[tokio::test]
     async fn hung_store_is_reported_and_its_copies_are_withdrawn_only_after_the_repair_delay() {
         let fixture = StoreFixture::new(true).await;
-        let (control, read_timeout) = (&fixture.control, Duration::from_millis(20));
+        let (copies, read_timeout) = (&fixture.copies, Duration::from_millis(20));
         for (repair_delay, expected_ids) in [(Duration::from_hours(1), vec![fixture.file_id]), (read_timeout, vec![])] {
             let probe = async {
-                while !control.get_status().warnings.concat().contains("does not respond")
-                    || list_complete_copies(control) != expected_ids
+                while !copies.get_store_error().unwrap_or_default().contains("does not respond")
+                    || list_complete_copies(copies) != expected_ids
                 {
                     sleep(read_timeout).await;
                 }
-                assert!(control.report_free_space().await.is_err());
+                assert!(copies.report_free_space().await.is_err());
                 Ok(())
             };
-            let mut monitor = StoreMonitor::new(control.clone(), read_timeout, repair_delay);
+            let mut monitor = StoreMonitor::new(copies.clone(), read_timeout, repair_delay);
             timeout(Duration::from_mins(1), monitor.await_probe(probe, read_timeout)).await.unwrap();
-            control.report_free_space().await.unwrap();
+            copies.report_free_space().await.unwrap();
         }
     }
 }

@@ -1,50 +1,49 @@
 //! Tests of the presence check, and the set-up that the other tests of periodic work share.
 
+use std::path::PathBuf;
+
 use reelswarm_crypto::{FileId, PieceLayout, Signature, SignedHash, hash_piece};
 use reelswarm_proto::replica::SpacePurpose;
 use reelswarm_proto::transfer::TransferKind;
-use tempfile::TempDir;
-use tokio::sync::oneshot;
 
 use super::{list_complete_copies, report_returned_copies};
-use crate::control::Control;
-use crate::control::tests::{Admin, start_transfers};
+use crate::copies::Copies;
 use crate::copies::storage::CopyLease;
-use crate::transfer::Transfers;
+use crate::test_node::{Admin, TestNode};
 
 /// A device that counts its committed copy of one byte as complete.
 pub struct StoreFixture {
-    pub root: TempDir,
-    pub control: Control,
+    pub root: PathBuf,
+    pub copies: Copies,
     pub file_id: FileId,
-    _driver: (Transfers, oneshot::Sender<()>),
     _lease: CopyLease,
+    _node: TestNode,
 }
 
 impl StoreFixture {
     pub async fn new(is_intact: bool) -> Self {
         let mut admin = Admin::new();
-        let (root, control) = admin.admit_member();
-        let (_driver, file_id) = (start_transfers(&control).await, admin.deliver_offers(&control, 1)[0]);
+        let node = admin.admit_member().await;
+        let (copies, file_id) = (node.copies.clone(), admin.deliver_offers(&node, 1)[0]);
         let (_lease, layout) =
-            (control.reserve_space(file_id, 1, SpacePurpose::Store).await.unwrap(), PieceLayout::new(1).unwrap());
-        let (copy, piece) = (control.store().create_copy(file_id, layout).unwrap(), vec![7; layout.ciphertext_len(0)]);
+            (copies.reserve_space(file_id, 1, SpacePurpose::Store).await.unwrap(), PieceLayout::new(1).unwrap());
+        let (copy, piece) = (copies.store().create_copy(file_id, layout).unwrap(), vec![7; layout.ciphertext_len(0)]);
         let hash = if is_intact { hash_piece(&piece) } else { hash_piece(b"other") };
         copy.write_piece(0, &piece, SignedHash { hash, signature: Signature::from_bytes([0; 64]) }).unwrap();
         copy.commit(copy.compute_manifest_root()).unwrap();
         drop(copy);
-        control.report_completion(file_id, TransferKind::Replica).await;
-        assert_eq!(list_complete_copies(&control), [file_id]);
-        Self { root, control, file_id, _driver, _lease }
+        copies.report_completion(file_id, TransferKind::Replica).await;
+        assert_eq!(list_complete_copies(&copies), [file_id]);
+        Self { root: node.root.path().to_owned(), copies, file_id, _lease, _node: node }
     }
 }
 
 #[tokio::test]
 async fn copy_that_no_fetch_repairs_is_complete_again_after_an_outage() {
     let fixture = StoreFixture::new(true).await;
-    fixture.control.report_copy_damaged(fixture.file_id);
-    let returned_ids = report_returned_copies(&fixture.control, &Default::default()).await;
-    assert_eq!(list_complete_copies(&fixture.control), []);
-    report_returned_copies(&fixture.control, &returned_ids).await;
-    assert_eq!(list_complete_copies(&fixture.control), [fixture.file_id]);
+    fixture.copies.report_copy_damaged(fixture.file_id);
+    let returned_ids = report_returned_copies(&fixture.copies, &Default::default()).await;
+    assert_eq!(list_complete_copies(&fixture.copies), []);
+    report_returned_copies(&fixture.copies, &returned_ids).await;
+    assert_eq!(list_complete_copies(&fixture.copies), [fixture.file_id]);
 }

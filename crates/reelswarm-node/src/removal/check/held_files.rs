@@ -8,12 +8,11 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileRef, FileState};
 
 use super::is_kept;
-use crate::control::Control;
 use crate::error::NodeError;
+use crate::removal::Removals;
 use crate::removal::inventory::Inventory;
 use crate::retention::{list_recoverable_pins, remove_expired_files, resolve_references};
 use crate::text::abbreviate_id;
-use crate::transport::{Transport, WeakTransport};
 
 #[derive(Default)]
 pub(crate) struct HeldFiles {
@@ -31,10 +30,10 @@ enum Answer {
     },
 }
 
-async fn ask_device(control: &Control, transport: &Transport, device_id: DeviceId) -> Answer {
+async fn ask_device(removals: &Removals, device_id: DeviceId) -> Answer {
     // The timeouts of a device that is off run at the same time.
-    let mut pins = pin!(maybe_done(list_recoverable_pins(control, transport, device_id)));
-    let mut inventory = pin!(control.query_inventory(device_id));
+    let mut pins = pin!(maybe_done(list_recoverable_pins(&removals.rpc, device_id)));
+    let mut inventory = pin!(removals.inventories.query_inventory(device_id));
     let inventory = tokio::select! {
         inventory = &mut inventory => inventory,
         () = &mut pins => inventory.await,
@@ -49,7 +48,6 @@ async fn ask_device(control: &Control, transport: &Transport, device_id: DeviceI
 
 /// What the devices of a removal have said about their stores.
 pub(super) struct TargetAnswers {
-    transport: Transport,
     answers: Vec<(Answer, DeviceId)>,
 }
 
@@ -59,18 +57,17 @@ impl TargetAnswers {
     }
 }
 
-pub(super) async fn ask_targets(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Result<TargetAnswers, String> {
-    let transport = control.0.transport.get().and_then(WeakTransport::upgrade).ok_or("the daemon is not connected")?;
-    let queries = Vec::from_iter(removed_ids.iter().map(|&device_id| ask_device(control, &transport, device_id)));
+pub(super) async fn ask_targets(removals: &Removals, removed_ids: &BTreeSet<DeviceId>) -> TargetAnswers {
+    let queries = Vec::from_iter(removed_ids.iter().map(|&device_id| ask_device(removals, device_id)));
     let answers = join_all(queries).await.into_iter().zip(removed_ids.iter().copied()).collect();
-    Ok(TargetAnswers { transport, answers })
+    TargetAnswers { answers }
 }
 
 /// Fails with the reason to refuse the removal.
 pub(super) async fn list_held_files(
-    control: &Control,
+    removals: &Removals,
     removed_ids: &BTreeSet<DeviceId>,
-    TargetAnswers { transport, answers }: TargetAnswers,
+    TargetAnswers { answers }: TargetAnswers,
 ) -> Result<HeldFiles, String> {
     let (mut held_ids, mut file_ids, mut silent_ids) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     for (answer, device_id) in answers {
@@ -94,24 +91,27 @@ pub(super) async fn list_held_files(
         }
     }
     for &device_id in removed_ids {
-        let holdings = control.read_log(|log| log.list_holdings(device_id));
+        let holdings = removals.replica.read_log(|log| log.list_holdings(device_id));
         // A `Share` can arrive before the holdings of its sharer.
-        let shared_ids = control.read_log(|log| log.list_device_files(device_id));
+        let shared_ids = removals.replica.read_log(|log| log.list_device_files(device_id));
         held_ids.extend(holdings.into_iter().map(|(file_id, _)| file_id).chain(shared_ids));
     }
-    control
+    removals
+        .replica
         .visit_with_log(&Vec::from_iter(held_ids), |log, file_id| {
             file_ids.extend(is_kept(log.get_file_state(file_id)).then_some(file_id));
         })
         .await;
 
     let describe_error = |error| format!("cannot read the audit record, which lists the retracted files: {error}");
-    file_ids.extend(list_announced_retained_pins(control, removed_ids).await.map_err(describe_error)?);
+    file_ids.extend(list_announced_retained_pins(removals, removed_ids).await.map_err(describe_error)?);
     for &device_id in &silent_ids {
-        let mut file_refs = control.read_log(|log| log.list_retracted_pins(device_id));
+        let mut file_refs = removals.replica.read_log(|log| log.list_retracted_pins(device_id));
         file_ids.iter().for_each(|&file_id| _ = file_refs.remove(&FileRef::new(file_id)));
-        remove_expired_files(control, device_id, &mut file_refs, removed_ids).await.map_err(describe_error)?;
-        file_ids.extend(resolve_references(control, &transport, &mut file_refs, removed_ids).await);
+        remove_expired_files(&removals.witnesses, device_id, &mut file_refs, removed_ids)
+            .await
+            .map_err(describe_error)?;
+        file_ids.extend(resolve_references(&removals.rpc, &mut file_refs, removed_ids).await);
         if !file_refs.is_empty() {
             return Err(format!(
                 "a device to be removed does not answer, and may have the last copy of retracted files ({}) that no \
@@ -126,12 +126,13 @@ pub(super) async fn list_held_files(
 /// Returns the files that were retracted within the grace period, and whose pins `removed_ids` announce. An inventory
 /// does not show them if its device is off, or has yet to receive the retraction.
 async fn list_announced_retained_pins(
-    control: &Control,
+    removals: &Removals,
     removed_ids: &BTreeSet<DeviceId>,
 ) -> Result<BTreeSet<FileId>, NodeError> {
     let mut file_ids = BTreeSet::new();
-    control
-        .visit_with_log(&Vec::from_iter(control.list_recent_retractions().await?), |log, file_id| {
+    removals
+        .replica
+        .visit_with_log(&Vec::from_iter(removals.witnesses.list_recent_retractions().await?), |log, file_id| {
             let is_pinned = removed_ids.iter().any(|&device_id| log.get_holding(device_id, file_id).is_pinned);
             file_ids.extend((is_pinned && log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
         })

@@ -14,24 +14,22 @@ use tokio::time::timeout;
 
 use self::held_files::{HeldFiles, ask_targets, list_held_files};
 use self::quorum::{catch_up, check_admin_majority, find_quorum};
-use crate::control::Control;
+use crate::catalog::{NamedDevice, name_devices};
 use crate::error::NodeError;
-use crate::fleet::{NamedDevice, list_admin_devices, name_devices};
+use crate::removal::Removals;
+use crate::replica::ReplicaHandle;
 use crate::retention::RecoverySearch;
-use crate::rpc::{ping_device, ping_devices};
+use crate::rpc::RpcClient;
 use crate::sharing::KeySurvey;
-use crate::text::abbreviate_id;
-use crate::transport::WeakTransport;
+use crate::text::{abbreviate_id, join_names};
 
-/// Files and members that an error names.
-const MAX_NAMED_COUNT: usize = 10;
 /// The withdrawal of a refused removal continues in the background after this time.
 const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_secs(2);
 
 /// The witnesses, on which a removal relies, or else the reason to refuse it.
 type CheckResult = Result<BTreeSet<DeviceId>, String>;
 
-impl Control {
+impl Removals {
     /// Fails unless, for each file that `removed_ids` hold or can read, another device confirms a copy and another
     /// holder of its key answers. Takes about two minutes at most, if 2,000 devices sleep.
     pub(crate) async fn check_removal(
@@ -39,17 +37,18 @@ impl Control {
         targets: &[RemovalTarget],
         removed_ids: &BTreeSet<DeviceId>,
     ) -> Result<(), NodeError> {
-        let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
+        let mut informed_ids =
+            BTreeSet::from_iter(removed_ids.iter().copied().chain(self.replica.list_admin_devices()));
         let (voter_ids, pending_ids, answers) = tokio::join!(
-            find_quorum(self, removed_ids),
-            self.announce_removal(removed_ids, informed_ids.clone(), false),
+            find_quorum(&self.rpc, removed_ids),
+            self.announcements.announce_removal(removed_ids, informed_ids.clone(), false),
             ask_targets(self, removed_ids)
         );
         let (mut excluded_ids, is_connected) = (removed_ids | &pending_ids, voter_ids.is_ok());
         let held_files = async {
-            let (voter_ids, answers) = (voter_ids?, answers?);
+            let voter_ids = voter_ids?;
             // The checks cover only the files of the index.
-            catch_up(self, &voter_ids | &answers.list_answering_devices()).await?;
+            catch_up(&self.replica, &voter_ids | &answers.list_answering_devices()).await?;
             list_held_files(self, removed_ids, answers).await
         };
         let mut problems = Vec::new();
@@ -60,13 +59,16 @@ impl Control {
         while problems.is_empty() {
             let (copies, keys, retracted_keys) = tokio::join!(
                 check_copies(self, &file_ids, &excluded_ids),
-                check_keys(self, removed_ids, &excluded_ids),
-                check_retracted_keys(self, removed_ids, &excluded_ids)
+                check_keys(&self.rpc, removed_ids, &excluded_ids),
+                check_retracted_keys(&self.rpc, removed_ids, &excluded_ids)
             );
-            let has_remote_witness =
-                [&copies, &keys, &retracted_keys].into_iter().flatten().flatten().any(|&id| id != self.device_id());
+            let has_remote_witness = [&copies, &keys, &retracted_keys]
+                .into_iter()
+                .flatten()
+                .flatten()
+                .any(|&id| id != self.replica.device_id());
             let mut witness_ids = BTreeSet::new();
-            for result in [copies, keys, retracted_keys, check_siblings(self, removed_ids, &excluded_ids)] {
+            for result in [copies, keys, retracted_keys, check_siblings(&self.replica, removed_ids, &excluded_ids)] {
                 match result {
                     Ok(device_ids) => witness_ids.extend(device_ids),
                     Err(problem) => problems.push(problem),
@@ -74,17 +76,17 @@ impl Control {
             }
             let mut receiver_ids = witness_ids.clone();
             if problems.is_empty() && has_remote_witness && !silent_ids.is_empty() {
-                match check_admin_majority(self, removed_ids).await {
+                match check_admin_majority(&self.rpc, removed_ids).await {
                     Ok(admin_ids) => receiver_ids.extend(admin_ids),
                     // An earlier release sends no inventory.
-                    Err(_) if do_all_answer(self, &silent_ids).await => {}
+                    Err(_) if do_all_answer(&self.rpc, &silent_ids).await => {}
                     Err(problem) => problems.push(problem),
                 }
             }
             if problems.is_empty() {
                 informed_ids.extend(&receiver_ids);
-                excluded_ids.extend(self.announce_removal(removed_ids, receiver_ids, false).await);
-                let has_uncovered_device = self.read_log(|log| {
+                excluded_ids.extend(self.announcements.announce_removal(removed_ids, receiver_ids, false).await);
+                let has_uncovered_device = self.replica.read_log(|log| {
                     excluded_ids.extend(witness_ids.iter().filter(|&&id| !log.is_current(id)));
                     let mut covered_ids = targets.iter().flat_map(|&target| log.list_covered_devices(target));
                     covered_ids.any(|id| !removed_ids.contains(&id) && !log.has_valid_removal(id))
@@ -98,10 +100,11 @@ impl Control {
             }
         }
         if is_connected {
-            problems.extend(describe_other_removals(self, &(&excluded_ids - removed_ids)));
+            problems.extend(describe_other_removals(&self.replica, &(&excluded_ids - removed_ids)));
         }
-        let (control, target_ids) = (self.clone(), removed_ids.clone());
-        let withdrawal = tokio::spawn(async move { control.announce_removal(&target_ids, informed_ids, true).await });
+        let (announcements, target_ids) = (self.announcements.clone(), removed_ids.clone());
+        let withdrawal =
+            tokio::spawn(async move { announcements.announce_removal(&target_ids, informed_ids, true).await });
         drop(timeout(MAX_WITHDRAWAL_WAIT, withdrawal).await);
         Err(NodeError::refusal(format!(
             "{}. For a device that is stolen or gone for good, pass --force",
@@ -114,12 +117,12 @@ pub(crate) fn is_kept(state: FileState) -> bool {
     state == FileState::Live || state.is_restorable()
 }
 
-async fn do_all_answer(control: &Control, device_ids: &[DeviceId]) -> bool {
-    ping_devices(control, device_ids.iter().copied().collect(), |_, _| true).await.len() == device_ids.len()
+async fn do_all_answer(rpc: &RpcClient, device_ids: &[DeviceId]) -> bool {
+    rpc.ping_devices(device_ids.iter().copied().collect(), |_, _| true).await.len() == device_ids.len()
 }
 
-fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -> Option<String> {
-    control.read_log(|log| {
+fn describe_other_removals(replica: &ReplicaHandle, device_ids: &BTreeSet<DeviceId>) -> Option<String> {
+    replica.read_log(|log| {
         let current_ids = device_ids.iter().filter(|&&id| log.is_current(id));
         let devices = Vec::from_iter(current_ids.map(|&id| NamedDevice::new(log, id)));
         (!devices.is_empty()).then(|| {
@@ -130,12 +133,12 @@ fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -
 
 /// Fails if another admin is removing all the devices that a member would keep.
 fn check_siblings(
-    control: &Control,
+    replica: &ReplicaHandle,
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> CheckResult {
     let mut witness_ids = BTreeSet::new();
-    control.read_replica(|replica| {
+    replica.read_replica(|replica| {
         let log = replica.log();
         for member_id in BTreeSet::from_iter(removed_ids.iter().filter_map(|&id| log.get_member_id(id))) {
             let sibling_ids = &log.list_covered_devices(RemovalTarget::Member(member_id)) - removed_ids;
@@ -153,15 +156,16 @@ fn check_siblings(
 }
 
 /// Fails unless a device outside `excluded_ids` confirms a copy of each of `file_ids`.
-async fn check_copies(control: &Control, file_ids: &[FileId], excluded_ids: &BTreeSet<DeviceId>) -> CheckResult {
-    let survey = control.survey_copies(file_ids.to_vec(), excluded_ids, 1).await;
+async fn check_copies(removals: &Removals, file_ids: &[FileId], excluded_ids: &BTreeSet<DeviceId>) -> CheckResult {
+    let survey = removals.copies.survey_copies(file_ids.to_vec(), excluded_ids, 1).await;
     let file_ids = survey.unconfirmed_ids;
     if file_ids.is_empty() {
         return Ok(survey.holders);
     }
 
     let mut member_names = BTreeSet::new();
-    control
+    removals
+        .replica
         .visit_with_log(&file_ids, |log, file_id| {
             let pinners = log.list_pinners(file_id).into_iter().filter(|id| !excluded_ids.contains(id));
             member_names.extend(pinners.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
@@ -174,25 +178,25 @@ async fn check_copies(control: &Control, file_ids: &[FileId], excluded_ids: &BTr
     Err(format!(
         "the removal would lose every copy of {} that a device confirms now; first run `reelswarm drain` on the devices \
          to be removed or `reelswarm seed FILE` on another device{alternative}",
-        control.read_log(|log| name_files(log, &file_ids))
+        removals.replica.read_log(|log| name_files(log, &file_ids))
     ))
 }
 
 /// Fails unless a device outside `excluded_ids` answers for each key that `removed_ids` can derive.
 async fn check_keys(
-    control: &Control,
+    rpc: &RpcClient,
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> CheckResult {
-    let survey = KeySurvey::for_states(control, is_kept).await;
-    let survey = find_lost_keys(control, survey, removed_ids, excluded_ids).await;
+    let survey = KeySurvey::for_states(rpc.replica(), is_kept).await;
+    let survey = find_lost_keys(rpc, survey, removed_ids, excluded_ids).await;
     let file_ids: Vec<_> = survey.groups.into_iter().flat_map(|group| group.file_ids).collect();
     file_ids.is_empty().then_some(survey.reachable_ids).ok_or_else(|| {
         format!(
             "the removal would leave no device that answers and can derive the key of {}; first start a device \
              of another member that could fetch it, have the sharer run `reelswarm reshare FILE`, or give the member a \
              device that stays (`reelswarm invite --device` on one of its devices) and remove the others with --device",
-            control.read_log(|log| name_files(log, &file_ids))
+            rpc.replica().read_log(|log| name_files(log, &file_ids))
         )
     })
 }
@@ -200,37 +204,37 @@ async fn check_keys(
 /// As [`check_keys`], for retracted files. Only their holders have their wraps, and the search asks every device. It is
 /// therefore skipped if a remaining device answers for each epoch key that `removed_ids` can derive.
 async fn check_retracted_keys(
-    control: &Control,
+    rpc: &RpcClient,
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> CheckResult {
-    let epochs = find_lost_keys(control, KeySurvey::for_epochs(control), removed_ids, excluded_ids).await;
+    let epochs = find_lost_keys(rpc, KeySurvey::for_epochs(rpc.replica()), removed_ids, excluded_ids).await;
     if epochs.groups.is_empty() {
         return Ok(epochs.reachable_ids);
     }
-    let transport = control.0.transport.get().and_then(WeakTransport::upgrade).ok_or("the daemon is not connected")?;
-    let files = RecoverySearch::new(control.clone(), transport, false).list_file_entries().await;
-    let survey = KeySurvey::for_entries(control, &files).await;
-    let survey = find_lost_keys(control, survey, removed_ids, excluded_ids).await;
+
+    let files = RecoverySearch::new(rpc.clone(), false).list_file_entries().await;
+    let survey = KeySurvey::for_entries(rpc.replica(), &files).await;
+    let survey = find_lost_keys(rpc, survey, removed_ids, excluded_ids).await;
     let file_ids: Vec<_> = survey.groups.into_iter().flat_map(|group| group.file_ids).collect();
     file_ids.is_empty().then_some(survey.reachable_ids).ok_or_else(|| {
         format!(
             "the removal would leave no device that answers and can derive the key of {}; first start a device of \
              another member that could fetch it, or wait until its grace period has ended",
-            control.read_log(|log| name_files(log, &file_ids))
+            rpc.replica().read_log(|log| name_files(log, &file_ids))
         )
     })
 }
 
 /// Keeps the groups of `survey` whose keys `removed_ids` can derive, and no answering device outside `excluded_ids` can.
 async fn find_lost_keys(
-    control: &Control,
+    rpc: &RpcClient,
     mut survey: KeySurvey,
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> KeySurvey {
     survey.groups.retain(|group| removed_ids.iter().any(|id| survey.index.find_member(&group.holders, *id).is_some()));
-    survey.probe_holders(control, 1, excluded_ids, ping_device).await;
+    survey.probe_holders(rpc, 1, excluded_ids, |device_id| rpc.ping_device(device_id)).await;
     survey.groups.retain(|group| group.reachable_members.is_empty());
     survey
 }
@@ -241,12 +245,4 @@ fn name_files(log: &Log, file_ids: &[FileId]) -> String {
         None => format!("the recoverable file {}", abbreviate_id(file_id)),
     };
     join_names(file_ids.iter().map(name_file), file_ids.len())
-}
-
-pub(crate) fn join_names(names: impl IntoIterator<Item = String>, name_count: usize) -> String {
-    let text = Vec::from_iter(names.into_iter().take(MAX_NAMED_COUNT)).join(", ");
-    match name_count.saturating_sub(MAX_NAMED_COUNT) {
-        0 => text,
-        omitted_count => format!("{text} and {omitted_count} more"),
-    }
 }

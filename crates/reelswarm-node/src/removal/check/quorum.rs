@@ -13,20 +13,20 @@ use reelswarm_proto::sync::CATCH_UP_TIMEOUT;
 use tokio::time::timeout;
 
 use super::CheckResult;
-use crate::control::Control;
-use crate::fleet::{NamedDevice, list_admin_devices, name_devices};
-use crate::rpc::ping_devices;
+use crate::catalog::{NamedDevice, name_devices};
+use crate::replica::ReplicaHandle;
+use crate::rpc::RpcClient;
 
 /// How long an isolated device that reaches a quorum may take to become ready.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the other devices of a quorum that answers now.
-pub(super) async fn find_quorum(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
-    let senior_id = select_senior_device(control);
+pub(super) async fn find_quorum(rpc: &RpcClient, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
+    let senior_id = select_senior_device(rpc.replica());
     let is_quorum = |ids: &BTreeSet<_>| {
-        control.read_replica(|replica| replica.synchronizer().has_removal_quorum(ids, removed_ids, senior_id))
+        rpc.replica().read_replica(|replica| replica.synchronizer().has_removal_quorum(ids, removed_ids, senior_id))
     };
-    let (device_ids, answering_ids) = ping_group(control, is_quorum).await;
+    let (device_ids, answering_ids) = ping_group(rpc, is_quorum).await;
     if is_quorum(&answering_ids) {
         return Ok(answering_ids);
     }
@@ -39,12 +39,12 @@ pub(super) async fn find_quorum(control: &Control, removed_ids: &BTreeSet<Device
 }
 
 /// Fails unless this device becomes ready, and loads every entry that `peer_ids` have.
-pub(super) async fn catch_up(control: &Control, peer_ids: BTreeSet<DeviceId>) -> Result<(), String> {
+pub(super) async fn catch_up(replica: &ReplicaHandle, peer_ids: BTreeSet<DeviceId>) -> Result<(), String> {
     let load_entries = async {
-        timeout(READINESS_TIMEOUT, control.wait_until_ready()).await?;
-        control.update_replica(|replica, now| replica.start_catch_up(&peer_ids, now));
-        let poll_catch_up = || control.read_replica(|replica| replica.synchronizer().is_caught_up()).then_some(());
-        timeout(CATCH_UP_TIMEOUT, control.wait_until(poll_catch_up)).await
+        timeout(READINESS_TIMEOUT, replica.wait_until_ready()).await?;
+        replica.update_replica(|replica, now| replica.start_catch_up(&peer_ids, now));
+        let poll_catch_up = || replica.read_replica(|replica| replica.synchronizer().is_caught_up()).then_some(());
+        timeout(CATCH_UP_TIMEOUT, replica.wait_until(poll_catch_up)).await
     };
     load_entries.await.map_err(|_| {
         "too few devices answer with their index, so this device cannot tell which files the removal would lose; try again"
@@ -54,10 +54,10 @@ pub(super) async fn catch_up(control: &Control, peer_ids: BTreeSet<DeviceId>) ->
 
 /// Pings the current devices until those that have answered pass `is_enough`. Returns the former and the latter.
 async fn ping_group(
-    control: &Control,
+    rpc: &RpcClient,
     is_enough: impl Fn(&BTreeSet<DeviceId>) -> bool,
 ) -> (BTreeSet<DeviceId>, BTreeSet<DeviceId>) {
-    let device_ids = BTreeSet::from_iter(control.list_current_devices());
+    let device_ids = BTreeSet::from_iter(rpc.replica().list_current_devices());
     // The survey asks about each pending device, and `is_enough` takes a pass over the group.
     let last_result = Cell::new((0, false));
     let is_needed = move |_, answering_ids: &BTreeSet<_>| {
@@ -66,7 +66,7 @@ async fn ping_group(
         }
         !last_result.get().1
     };
-    (device_ids.clone(), ping_devices(control, device_ids, is_needed).await)
+    (device_ids.clone(), rpc.ping_devices(device_ids, is_needed).await)
 }
 
 /// Fails unless a majority of the admins' devices answers. A silent target may be running beyond a partition, where
@@ -75,20 +75,20 @@ async fn ping_group(
 ///
 /// The only other admin can remove a dead founder: if just the targets are missing, it suffices that the silent devices
 /// are no quorum, without which the targets remove nobody.
-pub(super) async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
-    let (admin_ids, own_id) = (BTreeSet::from_iter(list_admin_devices(control)), control.device_id());
-    let senior_id = select_senior_device(control);
+pub(super) async fn check_admin_majority(rpc: &RpcClient, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
+    let (admin_ids, own_id) = (BTreeSet::from_iter(rpc.replica().list_admin_devices()), rpc.replica().device_id());
+    let senior_id = select_senior_device(rpc.replica());
     let is_majority = |answering_ids: &BTreeSet<DeviceId>| {
         let has_senior = senior_id == own_id || answering_ids.contains(&senior_id);
         2 * (answering_ids.len() + 1) + usize::from(has_senior) > admin_ids.len()
     };
-    let answering_ids = ping_devices(control, admin_ids.clone(), |_, answering_ids| !is_majority(answering_ids)).await;
+    let answering_ids = rpc.ping_devices(admin_ids.clone(), |_, answering_ids| !is_majority(answering_ids)).await;
     let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id && !removed_ids.contains(&id));
     let silent_ids = Vec::from_iter(silent_ids.copied());
-    if is_majority(&answering_ids) || (silent_ids.is_empty() && !is_quorum_silent(control, senior_id).await) {
+    if is_majority(&answering_ids) || (silent_ids.is_empty() && !is_quorum_silent(rpc, senior_id).await) {
         return Ok(answering_ids);
     }
-    let devices = control.read_log(|log| Vec::from_iter(silent_ids.iter().map(|&id| NamedDevice::new(log, id))));
+    let devices = rpc.replica().read_log(|log| Vec::from_iter(silent_ids.iter().map(|&id| NamedDevice::new(log, id))));
     let alternative = match devices.is_empty() {
         true => "most devices and most storage devices".to_owned(),
         false => format!("more of these devices of admins: {}", name_devices(devices.iter())),
@@ -100,20 +100,20 @@ pub(super) async fn check_admin_majority(control: &Control, removed_ids: &BTreeS
 }
 
 /// Whether the devices that do not answer could be a quorum beyond a partition.
-async fn is_quorum_silent(control: &Control, senior_id: DeviceId) -> bool {
+async fn is_quorum_silent(rpc: &RpcClient, senior_id: DeviceId) -> bool {
     let has_silent_quorum = |answering_ids: &BTreeSet<_>| {
-        let is_silent = |id: &DeviceId| *id != control.device_id() && !answering_ids.contains(id);
-        let silent_ids = control.list_current_devices().into_iter().filter(is_silent).collect();
-        control.read_replica(|replica| replica.synchronizer().is_removal_quorum(&silent_ids, senior_id))
+        let is_silent = |id: &DeviceId| *id != rpc.replica().device_id() && !answering_ids.contains(id);
+        let silent_ids = rpc.replica().list_current_devices().into_iter().filter(is_silent).collect();
+        rpc.replica().read_replica(|replica| replica.synchronizer().is_removal_quorum(&silent_ids, senior_id))
     };
-    has_silent_quorum(&ping_group(control, |answering_ids| !has_silent_quorum(answering_ids)).await.1)
+    has_silent_quorum(&ping_group(rpc, |answering_ids| !has_silent_quorum(answering_ids)).await.1)
 }
 
 /// Returns the admin's device that decides ties. It is the founder's while that is current.
-fn select_senior_device(control: &Control) -> DeviceId {
-    let admin_ids = list_admin_devices(control);
-    let senior_id = control.read_log(|log| admin_ids.into_iter().min_by_key(|&id| (!is_founding_device(log, id), id)));
-    senior_id.unwrap_or(control.device_id())
+fn select_senior_device(replica: &ReplicaHandle) -> DeviceId {
+    let admin_ids = replica.list_admin_devices();
+    let senior_id = replica.read_log(|log| admin_ids.into_iter().min_by_key(|&id| (!is_founding_device(log, id), id)));
+    senior_id.unwrap_or(replica.device_id())
 }
 
 /// Only that device has invited itself.

@@ -12,8 +12,8 @@ mod uploader;
 use reelswarm_crypto::FileId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::receiver::run_rescue_receiver;
-pub(crate) use self::uploader::run_rescue_uploader;
+pub(crate) use self::receiver::{RescueReceiver, run_rescue_receiver};
+pub(crate) use self::uploader::RescueUploader;
 
 /// Bounds the holders that one offer makes the receiver dial.
 const MAX_OFFERED_FILE_COUNT: usize = 64;

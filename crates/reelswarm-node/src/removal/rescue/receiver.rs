@@ -13,10 +13,11 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
-use crate::control::Control;
+use crate::copies::Copies;
 use crate::error::NodeError;
-use crate::rpc::{receive_batch, run_commit, run_step};
-use crate::transfer::{CopyImport, Transfers};
+use crate::replica::ReplicaHandle;
+use crate::rpc::{run_commit, run_step};
+use crate::transfer::{CopyImport, Transfers, receive_batch};
 use crate::transport::UploadStream;
 
 /// Each uploader has one connection, one reservation and one batch in memory. A further one tries another device.
@@ -38,11 +39,14 @@ struct UploadHistory {
     deferred_ids: HashSet<FileId>,
 }
 
-pub(crate) async fn run_rescue_receiver(
-    control: Control,
-    transfers: Transfers,
-    mut streams: mpsc::Receiver<UploadStream>,
-) {
+#[derive(Clone)]
+pub(crate) struct RescueReceiver {
+    pub replica: ReplicaHandle,
+    pub copies: Copies,
+    pub transfers: Transfers,
+}
+
+pub(crate) async fn run_rescue_receiver(receiver: RescueReceiver, mut streams: mpsc::Receiver<UploadStream>) {
     let start_time = Instant::now();
     // Only devices that the log knows get a record.
     let mut uploaders = HashMap::<DeviceId, (TokenBucket, Arc<Mutex<UploadHistory>>)>::new();
@@ -51,16 +55,16 @@ pub(crate) async fn run_rescue_receiver(
         let peer = stream.peer();
         tasks.retain(|_, task| !task.is_finished());
         let has_capacity = tasks.len() < MAX_UPLOADER_COUNT || tasks.contains_key(&peer);
-        if !has_capacity || control.is_removed() || !control.read_log(|log| log.is_removed(peer)) {
+        if !has_capacity || receiver.replica.is_removed() || !receiver.replica.read_log(|log| log.is_removed(peer)) {
             continue;
         }
         let (offer_budget, history) = uploaders.entry(peer).or_default();
         if !offer_budget.take_tokens(OFFER_RATE, 1, start_time.elapsed()) {
             continue;
         }
-        let (control, transfers, history) = (control.clone(), transfers.clone(), history.clone());
+        let (receiver, history) = (receiver.clone(), history.clone());
         let task = tokio::spawn(async move {
-            if let Err(error) = answer_offer(&control, &transfers, stream, &history).await {
+            if let Err(error) = answer_offer(&receiver, stream, &history).await {
                 tracing::debug!(%peer, %error, "ended the upload of a removed device");
             }
         });
@@ -72,21 +76,22 @@ pub(crate) async fn run_rescue_receiver(
 }
 
 async fn answer_offer(
-    control: &Control,
-    transfers: &Transfers,
+    receiver: &RescueReceiver,
     mut stream: UploadStream,
     history: &Mutex<UploadHistory>,
 ) -> Result<(), NodeError> {
     let offer = timeout(OFFER_TIMEOUT, stream.read_message::<Vec<FileId>>()).await;
     let mut file_ids = offer.map_err(NodeError::other)?.map_err(NodeError::other)?;
     file_ids.truncate(MAX_OFFERED_FILE_COUNT);
-    let sizes: HashMap<_, _> =
-        file_ids.into_iter().filter_map(|id| Some((id, get_rescuable_size(control, id, stream.peer())?))).collect();
+    let sizes: HashMap<_, _> = file_ids
+        .into_iter()
+        .filter_map(|id| Some((id, get_rescuable_size(&receiver.replica, id, stream.peer())?)))
+        .collect();
     let needed_ids =
-        control.survey_copies(sizes.keys().copied().collect(), &Default::default(), 1).await.unconfirmed_ids;
+        receiver.copies.survey_copies(sizes.keys().copied().collect(), &Default::default(), 1).await.unconfirmed_ids;
     // The uploader returns only after every other device has had its turn.
     let is_first_offer = needed_ids.iter().any(|file_id| !history.lock().deferred_ids.contains(file_id));
-    if is_first_offer && control.get_drain_status().is_draining {
+    if is_first_offer && receiver.copies.get_drain_status().is_draining {
         history.lock().deferred_ids.extend(needed_ids);
         return Err(NodeError::other("this device is draining, and takes only a copy that no other device takes"));
     }
@@ -95,12 +100,12 @@ async fn answer_offer(
         return run_step(stream.write_message(OfferReply::Declined)).await;
     };
 
-    let mut import = transfers.start_import(file_id, sizes[&file_id]).await?;
+    let mut import = receiver.transfers.start_import(file_id, sizes[&file_id]).await?;
     history.lock().unfinished_upload = Some((file_id, Instant::now()));
     run_step(stream.write_message(OfferReply::Accepted { file_id, first_index: import.next_index() })).await?;
     receive_pieces(&mut stream, &mut import).await?;
     // An upload can take hours, in which an admin may reject the share or other devices may use up the limit.
-    get_rescuable_size(control, file_id, stream.peer())
+    get_rescuable_size(&receiver.replica, file_id, stream.peer())
         .ok_or_else(|| NodeError::other(format!("the group no longer takes {file_id}")))?;
     run_commit(sizes[&file_id], import.commit_copy()).await?;
     history.lock().unfinished_upload = None;
@@ -109,8 +114,8 @@ async fn answer_offer(
 }
 
 /// Returns `None` if the group does not take `file_id` from `uploader`.
-fn get_rescuable_size(control: &Control, file_id: FileId, uploader: DeviceId) -> Option<u64> {
-    control.read_log(|log| {
+fn get_rescuable_size(replica: &ReplicaHandle, file_id: FileId, uploader: DeviceId) -> Option<u64> {
+    replica.read_log(|log| {
         let file = log.get_file(file_id)?;
         log.is_rescuable(file_id, uploader, MAX_UNCONFIRMED_BYTES).then_some(file.description.size_bytes)
     })

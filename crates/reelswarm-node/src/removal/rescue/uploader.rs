@@ -9,11 +9,14 @@ use tokio::time::{sleep, timeout};
 
 use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
 use crate::blocking::run_blocking;
-use crate::control::Control;
+use crate::copies::{Copies, Outputs};
 use crate::data_directory::ContactSelector;
 use crate::error::NodeError;
-use crate::rpc::{run_commit, run_step, send_pieces};
-use crate::transport::{Transport, UploadStream};
+use crate::removal::{CacheReview, Inventories};
+use crate::replica::ReplicaHandle;
+use crate::rpc::{RpcClient, run_commit, run_step};
+use crate::transfer::PieceSender;
+use crate::transport::UploadStream;
 
 /// The pause after a round grows by a quarter between these values. It is multiplied by the number of offers in the round, so that
 /// a device with many copies causes no more traffic than one with few.
@@ -26,24 +29,28 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(1000 / OFFERS_PER_SECOND)
 const MAX_RETRY_COUNT: usize = 12;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
-struct Uploader {
-    control: Control,
-    transport: Transport,
+pub(crate) struct RescueUploader {
+    pub replica: ReplicaHandle,
+    pub rpc: RpcClient,
+    pub copies: Copies,
+    pub outputs: Outputs,
+    pub piece_sender: PieceSender,
+    pub inventories: Inventories,
+    pub cache_review: CacheReview,
 }
 
-pub(crate) async fn run_rescue_uploader(control: Control, transport: Transport) {
-    let uploader = Uploader { control: control.clone(), transport };
-    loop {
-        let run_tasks = async { _ = tokio::join!(uploader.run_rounds(), control.run_inventory_reports()) };
-        control.run_while_removed(run_tasks).await;
+impl RescueUploader {
+    pub async fn run(self) {
+        loop {
+            let run_tasks = async { _ = tokio::join!(self.run_rounds(), self.inventories.run_inventory_reports()) };
+            self.replica.run_while_removed(run_tasks).await;
+        }
     }
-}
 
-impl Uploader {
     async fn run_rounds(&self) {
         let mut interval = MIN_ROUND_INTERVAL;
         loop {
-            let copies = self.control.read_replica(|replica| replica.list_local_copies().into_iter());
+            let copies = self.replica.read_replica(|replica| replica.list_local_copies().into_iter());
             // A cached copy is the last one if both holders have died.
             let file_ids: Vec<_> = copies
                 .filter(|copy| copy.is_pinned || copy.is_complete || copy.has_output)
@@ -53,7 +60,7 @@ impl Uploader {
                 self.offer_to_group(self.select_stored_copies(file_ids.to_vec()).await).await;
             }
             let pause = interval * file_ids.len().div_ceil(MAX_OFFERED_FILE_COUNT).max(1) as u32;
-            _ = timeout(pause, self.control.declined_offers().wait_for_round_request()).await;
+            _ = timeout(pause, self.cache_review.declined_offers().wait_for_round_request()).await;
             interval = MAX_ROUND_INTERVAL.min(interval + interval / 4);
         }
     }
@@ -61,9 +68,9 @@ impl Uploader {
     /// Returns the devices that were current when this one last heard of them: storage devices first, then its own site.
     /// The order survives a restart, so an upload returns to the receiver that has its first pieces.
     fn rank_receivers(&self) -> Vec<DeviceId> {
-        let group = self.control.get_group_view();
-        self.control.read_log(|log| {
-            let mut candidates = ContactSelector::new(log, self.control.device_id()).into_candidates();
+        let group = self.replica.get_group_view();
+        self.replica.read_log(|log| {
+            let mut candidates = ContactSelector::new(log, self.replica.device_id()).into_candidates();
             candidates.sort_by_key(|(_, info)| (!info.is_storage, info.site != group.own_site()));
             candidates.into_iter().map(|(device_id, _)| device_id).collect()
         })
@@ -83,7 +90,7 @@ impl Uploader {
                 Err(error) => tracing::debug!(%receiver, %error, "cannot offer the stored copies"),
             }
             if file_ids.is_empty() || decline_count == DECLINING_RECEIVER_COUNT {
-                return self.control.declined_offers().record_files(file_ids);
+                return self.cache_review.declined_offers().record_files(file_ids);
             }
         }
     }
@@ -122,10 +129,10 @@ impl Uploader {
 
     /// An accepted offer reserves space on the receiver, so a damaged copy or an unplugged store must cause none.
     async fn select_stored_copies(&self, file_ids: Vec<FileId>) -> Vec<FileId> {
-        let control = self.control.clone();
+        let (store, outputs) = (self.copies.store().clone(), self.outputs.store().clone());
         let is_stored = move |id: &FileId| {
-            matches!(control.store().get_copy_summary(*id), Ok(Some(copy)) if copy.is_committed)
-                || control.outputs().check_output(*id) == OutputCondition::Unchanged
+            matches!(store.get_copy_summary(*id), Ok(Some(copy)) if copy.is_committed)
+                || outputs.check_output(*id) == OutputCondition::Unchanged
         };
         run_blocking(move || Ok::<_, NodeError>(file_ids.into_iter().filter(is_stored).collect()))
             .await
@@ -137,8 +144,7 @@ impl Uploader {
         receiver: DeviceId,
         file_ids: &[FileId],
     ) -> Result<(UploadStream, OfferReply), NodeError> {
-        let mut stream = run_step(self.transport.open_upload(receiver)).await?;
-        run_step(stream.write_message(file_ids)).await?;
+        let mut stream = self.rpc.open_stream(receiver, file_ids).await?;
         match run_step(stream.read_message()).await? {
             OfferReply::Accepted { file_id, .. } if !file_ids.contains(&file_id) => {
                 Err(NodeError::other(format!("the receiver accepted {file_id}, which was not offered")))
@@ -148,9 +154,9 @@ impl Uploader {
     }
 
     async fn upload_copy(&self, mut stream: UploadStream, file_id: FileId, first_index: u32) -> Result<(), NodeError> {
-        send_pieces(&self.control, &mut stream, file_id, first_index).await?;
+        self.piece_sender.send_pieces(&mut stream, file_id, first_index).await?;
         let size_bytes =
-            self.control.read_replica(|replica| replica.get_local_copy(file_id).map_or(0, |copy| copy.size_bytes));
+            self.replica.read_replica(|replica| replica.get_local_copy(file_id).map_or(0, |copy| copy.size_bytes));
         run_commit(size_bytes, stream.read_message()).await
     }
 }

@@ -11,7 +11,9 @@ use reelswarm_delta::{BaseSelector, Content, MIN_DELTA_FILE_BYTES};
 use reelswarm_log::FileState;
 use reelswarm_store::{PieceCopy, Source};
 
-use crate::control::Control;
+use crate::copies::Copies;
+use crate::replica::ReplicaHandle;
+use crate::transfer::TransferContext;
 
 /// This many shares are candidates for being recent, and this many more for a similar name.
 const CANDIDATE_COUNT: usize = 4;
@@ -36,10 +38,10 @@ pub struct BaseContent {
 
 impl BaseContent {
     /// Blocks. Returns `None` unless this device has the whole file.
-    pub fn open(control: &Control, file_id: FileId, file_key: &FileKey) -> Option<Self> {
+    pub fn open(copies: &Copies, file_id: FileId, file_key: &FileKey) -> Option<Self> {
         let is_whole = |copy: &PieceCopy| !matches!(copy, PieceCopy::Sealed(copy) if !copy.is_complete());
         Some(Self {
-            copy: control.open_whole_copy(file_id).filter(is_whole)?,
+            copy: copies.open_whole_copy(file_id).filter(is_whole)?,
             decryptor: RangeDecryptor::new(file_key),
             cached_blocks: Mutex::default(),
         })
@@ -85,7 +87,7 @@ impl Content for SourceContent<'_> {
 
 /// Blocks. Returns the local share that has the most in common with `source`, which is being shared as `file_id`.
 pub fn select_base(
-    control: &Control,
+    context: &TransferContext,
     file_id: FileId,
     source: &Source,
     replaced_id: Option<FileId>,
@@ -93,9 +95,10 @@ pub fn select_base(
     let timeout = Duration::from_secs_f64(source.size_bytes() as f64 / SELECTION_BYTES_PER_SECOND);
     let deadline = Instant::now() + timeout.max(MIN_SELECTION_TIMEOUT);
     let (is_late, mut selector, mut base) = (|| Instant::now() > deadline, None, None);
-    for candidate_id in list_candidates(control, file_id, replaced_id)?.into_iter().take_while(|_| !is_late()) {
-        let Ok(Some(key)) = control.unwrap_file_key(candidate_id) else { continue };
-        let Some(content) = BaseContent::open(control, candidate_id, &key) else { continue };
+    for candidate_id in list_candidates(&context.replica, file_id, replaced_id)?.into_iter().take_while(|_| !is_late())
+    {
+        let Ok(Some(key)) = context.catalog.unwrap_file_key(candidate_id) else { continue };
+        let Some(content) = BaseContent::open(&context.copies, candidate_id, &key) else { continue };
         let selector = selector.get_or_insert_with(|| BaseSelector::new(&SourceContent(source), &is_late));
         if selector.evaluate_candidate(&content, &is_late) {
             base = Some((candidate_id, key, content));
@@ -105,8 +108,8 @@ pub fn select_base(
 }
 
 /// `replaced_id` comes first, and then the most recent one.
-fn list_candidates(control: &Control, file_id: FileId, replaced_id: Option<FileId>) -> Option<Vec<FileId>> {
-    let (name, mut files) = control.read_replica(|replica| {
+fn list_candidates(replica: &ReplicaHandle, file_id: FileId, replaced_id: Option<FileId>) -> Option<Vec<FileId>> {
+    let (name, mut files) = replica.read_replica(|replica| {
         let share =
             replica.log().get_file(file_id).filter(|file| file.description.size_bytes >= MIN_DELTA_FILE_BYTES)?;
         let (name, size_bytes) = (share.description.name, share.description.size_bytes);

@@ -32,7 +32,7 @@ pub fn advance_negotiation(file: &mut OpenFile, transfers: &Transfers, swarm: &m
 /// The notice precedes every message that the swarm has not emitted yet, and so the claims that it applies to.
 pub fn send_notice(file: &OpenFile, transfers: &Transfers, peers: impl IntoIterator<Item = DeviceId>) {
     for peer in peers {
-        let Some(notice) = file.negotiation.build_notice(transfers.context.control.device_id(), peer) else { return };
+        let Some(notice) = file.negotiation.build_notice(transfers.context.replica.device_id(), peer) else { return };
         let message = SwarmMessage::Delta(file.session.swarm_id, Box::new(notice));
         transfers.context.transport.send_swarm(peer, postcard::to_stdvec(&message).expect("a message is serializable"));
     }

@@ -125,13 +125,13 @@ impl Negotiation {
 
 /// Blocks. Returns `None` unless the file has a base, and this device has the keys of both.
 pub fn load_recipes(context: &TransferContext, request: LoadRequest, is_fetching: bool) -> Option<Arc<SharedRecipes>> {
-    let (LoadRequest { file_id, layout, base }, TransferContext { control, store, .. }) = (request, context);
+    let (LoadRequest { file_id, layout, base }, TransferContext { catalog, copies, store, .. }) = (request, context);
     let log_error = |error: &_| tracing::warn!(%file_id, %error, "cannot open the recipes, so pieces are sent whole");
     let table = RecipeTable::open(store, file_id).inspect_err(log_error).ok()?;
     let base = table.as_ref().map(RecipeTable::base).or(base)?;
-    let (file_key, base_key) = (control.unwrap_file_key(file_id).ok()??, control.unwrap_file_key(base.0).ok()??);
+    let (file_key, base_key) = (catalog.unwrap_file_key(file_id).ok()??, catalog.unwrap_file_key(base.0).ok()??);
     let table = table.or_else(|| RecipeTable::create(store, file_id, base).inspect_err(log_error).ok())?;
-    let content = is_fetching.then(|| BaseContent::open(control, base.0, &base_key)).flatten();
+    let content = is_fetching.then(|| BaseContent::open(copies, base.0, &base_key)).flatten();
     let codec = RecipeCodec { file_id, layout, key: RecipeKey::new(&file_key, &base_key) };
     Some(Arc::new(SharedRecipes::new(codec, table, content.map(|content| PieceBuilder::new(&file_key, content)))))
 }

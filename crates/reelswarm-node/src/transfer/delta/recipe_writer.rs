@@ -44,7 +44,7 @@ impl RecipeWriter {
         replaced_id: Option<FileId>,
     ) -> Option<Self> {
         let (file_id, signing_key) = (session.file_id, context.signing_key.clone());
-        let (base_id, base_key, base) = select_base(&context.control, file_id, source, replaced_id)?;
+        let (base_id, base_key, base) = select_base(context, file_id, source, replaced_id)?;
         let table = RecipeTable::create(&context.store, file_id, (base_id, sign_base(&signing_key, file_id, base_id)));
         let table = table.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot store recipes")).ok()?;
         let codec = RecipeCodec { file_id, layout: session.storage.layout(), key: RecipeKey::new(file_key, &base_key) };

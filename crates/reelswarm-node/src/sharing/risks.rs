@@ -1,27 +1,39 @@
-//! Reports the files that too few members can read. Their copies are intact, so no repair notices them.
+//! Reports the files that have too few copies, and those that too few members can read, which no repair notices.
 
 use std::collections::{BTreeSet, HashMap};
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::{FileState, Log, MemberId};
 
+use super::Shares;
 use super::key_survey::KeySurvey;
 use super::views::{AtRiskFile, KeyHolders};
-use crate::control::Control;
+use crate::rpc::RpcClient;
 use crate::text::abbreviate_id;
 
-impl Control {
+impl Shares {
+    /// Returns the files with too few pinned copies, those with the fewest first.
+    pub fn list_at_risk_files(&self) -> Vec<AtRiskFile> {
+        let (snapshot, mut files) = (self.replica.read_log(|log| log.snapshot_files()), Vec::new());
+        let file_ids =
+            Vec::from_iter(snapshot.iter_file_views(|state| state == FileState::Live).map(|file| file.view.file_id));
+        self.replica.read_in_batches(&file_ids, |replica, file_ids| files.extend(replica.list_files_at_risk(file_ids)));
+        files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
+        files.into_iter().map(AtRiskFile::from).collect()
+    }
+
     /// Returns `None` unless the file is live.
     pub async fn probe_key_holders(&self, file_id: FileId) -> Option<KeyHolders> {
-        if self.read_log(|log| log.get_file_state(file_id)) != FileState::Live {
+        if self.replica.read_log(|log| log.get_file_state(file_id)) != FileState::Live {
             return None;
         }
-        describe_key_holders(self, KeySurvey::for_files(self, &[file_id]).await).await.remove(&file_id)
+        describe_key_holders(&self.rpc, KeySurvey::for_files(&self.replica, &[file_id]).await).await.remove(&file_id)
     }
 
     /// Returns the key holders of every live file.
     pub async fn probe_all_key_holders(&self) -> HashMap<FileId, KeyHolders> {
-        describe_key_holders(self, KeySurvey::for_states(self, |state| state == FileState::Live).await).await
+        describe_key_holders(&self.rpc, KeySurvey::for_states(&self.replica, |state| state == FileState::Live).await)
+            .await
     }
 
     /// Sets the key holders of `files`, and appends the files that lack only key holders, those with the fewest first.
@@ -30,7 +42,9 @@ impl Control {
         files.iter_mut().for_each(|file| file.key_holders = holders_by_file.remove(&file.file_id));
         let copy_risk_count = files.len();
         for (file_id, holders) in holders_by_file.into_iter().filter(|(_, holders)| holders.is_at_risk()) {
-            let Some(file) = self.read_replica(|replica| replica.get_file_durability(file_id)) else { continue };
+            let Some(file) = self.replica.read_replica(|replica| replica.get_file_durability(file_id)) else {
+                continue;
+            };
             files.push(AtRiskFile { key_holders: Some(holders), ..file.into() });
         }
         files[copy_risk_count..].sort_by_cached_key(|file| {
@@ -40,19 +54,17 @@ impl Control {
 }
 
 /// A device that answered recently counts as reachable without a dial, since it may accept no connections.
-async fn describe_key_holders(control: &Control, mut survey: KeySurvey) -> HashMap<FileId, KeyHolders> {
+async fn describe_key_holders(rpc: &RpcClient, mut survey: KeySurvey) -> HashMap<FileId, KeyHolders> {
     let required_member_count = survey.index.required_member_count();
-    survey
-        .probe_holders(control, required_member_count, &BTreeSet::new(), |control, device_id| {
-            Box::pin(async move { control.is_reachable(device_id) || control.probe_device(device_id).await })
-        })
-        .await;
+    let probe_device =
+        |device_id| async move { rpc.replica().is_reachable(device_id) || rpc.probe_device(device_id).await };
+    survey.probe_holders(rpc, required_member_count, &BTreeSet::new(), probe_device).await;
     let mut holders_by_file = HashMap::new();
     for group in &survey.groups {
         let member_ids = survey.index.list_members(&group.holders);
         let (member_count, reachable_member_count) = (member_ids.len(), group.reachable_members.len());
         let holders = KeyHolders { member_count, reachable_member_count, required_member_count, advice: None };
-        control
+        rpc.replica()
             .visit_with_log(&group.file_ids, |log, file_id| {
                 let advice =
                     holders.is_at_risk().then(|| compose_advice(log, file_id, &member_ids, &group.reachable_members));

@@ -8,8 +8,8 @@ use reelswarm_log::FileState;
 use reelswarm_proto::replica::{Replica, ShareState};
 use tokio::sync::watch;
 
-use super::EventKind;
-use crate::control::Control;
+use super::Shares;
+use crate::file_events::EventKind;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the cost of polling constant while thousands of shares cannot be saved.
@@ -35,14 +35,14 @@ impl ShareMonitor {
     }
 
     /// Returns the number of shares that were pending before.
-    pub fn poll_shares(&self, control: &Control) -> usize {
+    pub fn poll_shares(&self, shares: &Shares) -> usize {
         let file_ids = Vec::from_iter(self.0.borrow().keys().copied());
-        file_ids.iter().for_each(|&file_id| self.poll_share(control, file_id));
+        file_ids.iter().for_each(|&file_id| self.poll_share(shares, file_id));
         file_ids.len()
     }
 
-    fn poll_share(&self, control: &Control, file_id: FileId) {
-        let (status, may_be_stale) = control.read_replica(|replica| {
+    fn poll_share(&self, shares: &Shares, file_id: FileId) {
+        let (status, may_be_stale) = shares.replica.read_replica(|replica| {
             // A retraction has its own event.
             let status =
                 replica.get_share_status(file_id).filter(|_| !replica.log().get_file_state(file_id).is_retracted());
@@ -59,17 +59,17 @@ impl ShareMonitor {
         self.0.send_modify(|names| name = names.remove(&file_id));
         if let Some(status) = status {
             let kind = if status.state == ShareState::Saved { EventKind::Saved } else { EventKind::ShareFailed };
-            control.file_events().append_event(kind, file_id, name, None, status.reason);
+            shares.file_events.append_event(kind, file_id, name, None, status.reason);
         }
     }
 }
 
-pub(crate) async fn run_share_monitor(control: Control) {
-    let (monitor, mut changes) = (control.share_monitor(), control.subscribe_changes());
+pub(crate) async fn run_share_monitor(shares: Shares) {
+    let (monitor, mut changes) = (&shares.state.monitor, shares.replica.subscribe_changes());
     let mut names = monitor.0.subscribe();
     loop {
         names.mark_unchanged();
-        let share_count = monitor.poll_shares(&control);
+        let share_count = monitor.poll_shares(&shares);
         tokio::time::sleep(MIN_POLL_INTERVAL.max(POLL_DELAY_PER_SHARE * share_count as u32)).await;
         tokio::select! {
             _ = names.changed() => {}

@@ -8,19 +8,16 @@ use std::ffi::OsString;
 use std::fs;
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use reelswarm_log::TokenId;
 use reelswarm_store::{allow_missing, delete_file};
 
+use super::{ChangeTime, get_change_time};
 use crate::data_directory::{
     DataDirectory, create_private_directory, create_private_file, describe_io_error, read_optional_file,
 };
 use crate::error::NodeError;
-
-/// Seconds and nanoseconds.
-pub(crate) type ChangeTime = (i64, i64);
 
 pub(crate) struct TokenMarker(PathBuf);
 
@@ -55,6 +52,6 @@ impl TokenMarker {
     }
 
     fn read_change_time(&self) -> io::Result<ChangeTime> {
-        fs::metadata(&self.0).map(|metadata| (metadata.ctime(), metadata.ctime_nsec()))
+        fs::metadata(&self.0).map(|metadata| get_change_time(&metadata))
     }
 }

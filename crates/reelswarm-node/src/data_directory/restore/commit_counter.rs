@@ -12,8 +12,8 @@ use std::time::SystemTime;
 use reelswarm_store::{DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
 use serde::{Deserialize, Serialize};
 
-use super::record::Record;
 use crate::data_directory::FILE_MODE;
+use crate::data_directory::record::Record;
 
 const RECORD_KEY: &[u8] = b"commit-count";
 /// A write sets the ctime and the mtime together, but not every file system reads its clock only once for both.

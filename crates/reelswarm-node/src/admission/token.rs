@@ -1,0 +1,37 @@
+//! The text that an inviter gives to a joiner.
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::{GroupId, Invitation};
+use serde::{Deserialize, Serialize};
+
+use crate::data_directory::Record;
+use crate::rpc::TokenSecret;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Token {
+    pub group_id: GroupId,
+    /// The joiner reveals `secret` only to a TLS peer that proves this key.
+    pub inviter: DeviceId,
+    pub inviter_addresses: Vec<String>,
+    pub invitation: Invitation,
+    pub secret: TokenSecret,
+}
+
+impl Record for Token {
+    const TYPE_NAME: &'static str = "invite";
+}
+
+#[cfg(test)]
+mod tests {
+    use reelswarm_log::Role;
+
+    use super::*;
+    use crate::data_directory::fuzz_record;
+
+    #[test]
+    fn corrupt_token_is_refused() {
+        let (group_id, inviter, secret) = (GroupId::from_bytes([3; 32]), DeviceId::from_bytes([1; 32]), [4; 16]);
+        let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
+        fuzz_record(&Token { group_id, inviter, inviter_addresses: vec!["127.0.0.1:7400".into()], invitation, secret });
+    }
+}

@@ -1,0 +1,37 @@
+//! Names devices in replies and messages.
+
+use std::fmt;
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::Log;
+use serde::Deserialize;
+use serde::Serialize;
+
+use crate::text::{abbreviate_id, join_names};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NamedDevice {
+    pub member: String,
+    pub site: String,
+    pub device_id: DeviceId,
+}
+
+impl NamedDevice {
+    pub(crate) fn new(log: &Log, device_id: DeviceId) -> Self {
+        let member = log.get_device(device_id).map(|device| device.member_name.to_owned()).unwrap_or_default();
+        let site = log.get_last_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
+        Self { member, site, device_id }
+    }
+}
+
+impl fmt::Display for NamedDevice {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} ({})", self.member, abbreviate_id(self.device_id))
+    }
+}
+
+/// Names the first few of `devices`, and counts the others.
+pub fn name_devices<'a>(devices: impl ExactSizeIterator<Item = &'a NamedDevice>) -> String {
+    let device_count = devices.len();
+    join_names(devices.map(NamedDevice::to_string), device_count)
+}

@@ -1,0 +1,40 @@
+//! Publishes this device's addresses and storage role.
+//!
+//! A new storage role waits until the device has caught up. Most storage devices are a quorum because they are always on
+//! (I4). That says nothing about the index of a device that was a workstation until this start.
+
+use reelswarm_log::DeviceInfo;
+use reelswarm_proto::replica::Command;
+
+use super::ReplicaHandle;
+
+/// Returns the information that a starting device publishes. `published` is what its log has.
+pub(crate) fn withhold_new_storage_role(configured: DeviceInfo, published: Option<&DeviceInfo>) -> DeviceInfo {
+    DeviceInfo { is_storage: configured.is_storage && published.is_none_or(|info| info.is_storage), ..configured }
+}
+
+impl ReplicaHandle {
+    /// Returns the addresses that this device publishes.
+    pub(crate) fn get_addresses(&self) -> Vec<String> {
+        self.0.device_info.lock().addresses.clone()
+    }
+
+    pub(crate) fn publish_address(&self, address: String) {
+        let mut info = self.0.device_info.lock();
+        if !info.addresses.contains(&address) {
+            info.addresses = vec![address];
+            // The replica retries the write by itself.
+            drop(self.run_command(Command::SetDeviceInfo(info.clone())));
+        }
+    }
+
+    /// Runs on each device that is configured as a storage device.
+    pub(super) async fn publish_storage_role(self) {
+        self.wait_until(|| self.has_reconciled().then_some(())).await;
+        let mut info = self.0.device_info.lock();
+        if !std::mem::replace(&mut info.is_storage, true) {
+            // The replica retries the write by itself.
+            drop(self.run_command(Command::SetDeviceInfo(info.clone())));
+        }
+    }
+}

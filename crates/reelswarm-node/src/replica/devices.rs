@@ -1,0 +1,59 @@
+//! What the replica knows about the devices of the group.
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::{Log, Role};
+use reelswarm_proto::replica::Replica;
+use reelswarm_proto::sync::Presence;
+
+use super::ReplicaHandle;
+use crate::transport::{PeerDirectory, PeerLocation};
+
+impl ReplicaHandle {
+    pub fn is_removed(&self) -> bool {
+        self.read_replica(Replica::is_removed)
+    }
+
+    /// Waits until this device is removed, then runs `task` until it is current again.
+    pub(crate) async fn run_while_removed(&self, task: impl Future<Output = ()>) {
+        self.wait_until(|| self.is_removed().then_some(())).await;
+        tokio::select! {
+            () = task => {}
+            () = self.wait_until(|| (!self.is_removed()).then_some(())) => {}
+        }
+    }
+
+    pub(crate) fn list_current_devices(&self) -> Vec<DeviceId> {
+        self.read_log(|log| log.iter_current_device_ids().collect())
+    }
+
+    /// Whether `device_id` answered recently.
+    pub fn is_reachable(&self, device_id: DeviceId) -> bool {
+        self.read_replica(|replica| replica.synchronizer().get_presence(device_id)) == Presence::Reachable
+    }
+
+    /// Whether `device_id` is a current device of an admin.
+    pub(crate) fn is_admin(&self, device_id: DeviceId) -> bool {
+        self.read_log(|log| is_admin(log, device_id))
+    }
+
+    pub(crate) fn list_admin_devices(&self) -> Vec<DeviceId> {
+        self.read_log(|log| log.iter_current_device_ids().filter(|&device_id| is_admin(log, device_id)).collect())
+    }
+}
+
+fn is_admin(log: &Log, device_id: DeviceId) -> bool {
+    log.get_device(device_id).is_some_and(|device| device.is_current && device.role == Role::Admin)
+}
+
+impl PeerDirectory for ReplicaHandle {
+    fn is_current(&self, peer: DeviceId) -> bool {
+        self.get_group_view().is_current(peer)
+    }
+
+    fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
+        self.get_group_view().get_device_info(peer).map(|info| PeerLocation {
+            addresses: info.addresses.clone(),
+            remote_site: (info.site != self.0.site).then(|| info.site.clone()),
+        })
+    }
+}

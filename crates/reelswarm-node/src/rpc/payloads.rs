@@ -1,0 +1,95 @@
+//! The compound fields of requests and replies. Their encodings are part of the wire format.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::FileId;
+use reelswarm_log::FileRef;
+use reelswarm_log::ShareRanges;
+use reelswarm_proto::version::Appended;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct InventoryItem {
+    pub file_id: FileId,
+    pub is_pinned: bool,
+    /// Present if the device knows that the file is retracted.
+    pub remaining_grace_seconds: Option<u64>,
+}
+
+/// The items whose IDs follow `previous_id`, in ascending order.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct InventoryPage {
+    pub previous_id: Option<FileId>,
+    pub items: Vec<InventoryItem>,
+    pub is_last: bool,
+    pub is_removed: bool,
+}
+
+/// Asks for what the receiver has seen and the log does not keep.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum WitnessQuery {
+    Files(BTreeSet<FileRef>),
+    /// The retractions by `device_id` of its own files in `ranges`.
+    Retractions {
+        device_id: DeviceId,
+        ranges: ShareRanges,
+    },
+    /// Only earlier development builds send it. The answer is empty, because they give out keys by the ages (B14).
+    Admissions(BTreeSet<DeviceId>),
+    /// Those of the files whose grace period has ended on the witness within the last `contact_age`. Only earlier
+    /// builds ask that.
+    ExpiredFiles {
+        file_refs: BTreeSet<FileRef>,
+        contact_age: Duration,
+    },
+    RetractionAges(BTreeSet<FileRef>),
+}
+
+/// Each kind of query fills one field, and omits what the witness does not know.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct WitnessAnswer {
+    pub file_ids: Vec<FileId>,
+    pub retractions: Vec<WitnessedRetraction>,
+    /// Always empty. Earlier development builds cannot decode an answer without it.
+    admission_ages: Vec<(DeviceId, Duration)>,
+    /// The witness's `grace_period`, and the seconds since each retraction arrived.
+    pub retraction_ages: Appended<(Duration, BTreeMap<FileId, u64>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WitnessedRetraction {
+    pub file_id: FileId,
+    pub name: String,
+    pub share_age_seconds: u64,
+    pub retraction_age_seconds: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HealthReport {
+    pub wire_version: u16,
+    /// Only a current admin's device receives it.
+    pub storage: Option<StorageReport>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StorageReport {
+    pub pinned_bytes: u64,
+    /// The room for further pins.
+    pub available_bytes: u64,
+    pub is_draining: bool,
+    /// Why the device cannot store a copy.
+    pub problem: Option<String>,
+    pub backlog: Backlog,
+}
+
+/// The transfers of durable copies that have not finished.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Files that lack a copy.
+    pub repair_file_count: u64,
+    /// Copies that have a better location.
+    pub move_file_count: u64,
+    pub move_bytes: u64,
+}
