@@ -91,7 +91,11 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn new(plan: &Plan, group: &Arc<Group>, node: usize, rng: &mut StdRng) -> Self {
-        let swarm = Swarm::new(to_device_id(node), Directory { group: group.clone(), node }, StdRng::from_rng(rng));
+        let swarm = Swarm::new(
+            to_device_id(node),
+            Directory { group: group.clone(), node, limits: plan.get_traffic_limits(node) },
+            StdRng::from_rng(rng),
+        );
         Self {
             node,
             swarm,

@@ -7,7 +7,7 @@ use std::sync::{Arc, RwLock};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
-use reelswarm_proto::swarm::{SwarmDirectory, SwarmId};
+use reelswarm_proto::swarm::{SwarmDirectory, SwarmId, TrafficLimits};
 
 use crate::plan::{Plan, Share, to_seconds_per_byte};
 
@@ -115,9 +115,14 @@ impl Group {
 pub struct Directory {
     pub group: Arc<Group>,
     pub node: usize,
+    pub limits: TrafficLimits,
 }
 
 impl SwarmDirectory for Directory {
+    fn get_traffic_limits(&self) -> TrafficLimits {
+        self.limits
+    }
+
     fn is_same_site(&self, device: DeviceId) -> bool {
         self.group.has_same_label(to_node(device), self.node)
     }

@@ -3,8 +3,10 @@
 //! Nodes are numbered through all sites in order. Times are seconds from the start. A rate of 0 is unlimited.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
 use anyhow::ensure;
+use reelswarm_proto::swarm::TrafficLimits;
 use serde::Deserialize;
 
 /// Bounds the step of the simulation, after which a completed copy appears in the list of holders.
@@ -196,6 +198,12 @@ impl Plan {
             ensure!(site < self.sites.len(), "the plan names site {site}, but there are {} sites", self.sites.len());
         }
         Ok(())
+    }
+
+    pub(crate) fn get_traffic_limits(&self, node: usize) -> TrafficLimits {
+        let RateLimits { lan_mbit_s, wan_mbit_s } = self.rate_limits.get(&node).copied().unwrap_or_default();
+        let [lan, wan] = [lan_mbit_s, wan_mbit_s].map(|mbit_s| NonZeroU64::new((mbit_s * 1e6 / 8.0) as u64));
+        TrafficLimits { lan, wan, site: None }
     }
 
     pub(crate) fn iterate_faulty_nodes(&self) -> impl Iterator<Item = usize> {

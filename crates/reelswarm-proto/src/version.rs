@@ -6,7 +6,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// What this build sends in the handshake. It says which optional messages and fields the sender understands.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 /// The lowest version that gets a link. It never increases, because that would split the index during an upgrade.
 pub const STABLE_WIRE_VERSION: u16 = 2;
 

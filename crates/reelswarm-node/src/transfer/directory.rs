@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_proto::swarm::SwarmDirectory;
+use reelswarm_proto::swarm::{SwarmDirectory, TrafficLimits};
 
 use crate::replica::{FileAvailability, ReplicaHandle};
+use crate::transport::Transport;
 
 #[derive(Clone)]
 pub struct LogDirectory {
     replica: ReplicaHandle,
+    transport: Transport,
     /// Only the engine's task locks it, directly or through the swarm.
     table: Arc<Mutex<HolderTable>>,
 }
@@ -24,8 +26,8 @@ struct HolderTable {
 }
 
 impl LogDirectory {
-    pub fn new(replica: ReplicaHandle) -> Self {
-        Self { replica, table: Arc::default() }
+    pub fn new(replica: ReplicaHandle, transport: Transport) -> Self {
+        Self { replica, transport, table: Arc::default() }
     }
 
     pub fn update_file(&self, availability: &FileAvailability) {
@@ -63,5 +65,10 @@ impl SwarmDirectory for LogDirectory {
 
     fn has_log_backlog(&self) -> bool {
         self.replica.has_log_backlog()
+    }
+
+    fn get_traffic_limits(&self) -> TrafficLimits {
+        let limits = self.transport.get_rate_limits();
+        TrafficLimits { lan: limits.lan_bytes_per_second, wan: limits.wan_bytes_per_second, site: None }
     }
 }

@@ -94,7 +94,7 @@ pub struct Engine {
 impl Engine {
     pub fn new(transfers: Transfers) -> Self {
         let replica = transfers.context.replica.clone();
-        let directory = LogDirectory::new(replica.clone());
+        let directory = LogDirectory::new(replica.clone(), transfers.context.transport.clone());
         let swarm = Swarm::new(replica.device_id(), directory.clone(), rand::make_rng());
         Self {
             relay: RelayDriver::new(transfers.clone()),

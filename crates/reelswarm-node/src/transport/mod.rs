@@ -214,6 +214,10 @@ impl Transport {
         drop(self.0.listeners.send(listener).await);
     }
 
+    pub fn get_rate_limits(&self) -> RateLimits {
+        self.0.rate_limiters.get_limits()
+    }
+
     pub fn set_rate_limits(&self, limits: RateLimits) {
         self.0.rate_limiters.set_limits(limits);
     }

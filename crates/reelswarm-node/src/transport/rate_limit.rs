@@ -55,6 +55,10 @@ impl RateLimiters {
         }
     }
 
+    pub fn get_limits(&self) -> RateLimits {
+        *self.limits.lock()
+    }
+
     /// Applies from the next piece on.
     pub fn set_limits(&self, limits: RateLimits) {
         *self.limits.lock() = limits;

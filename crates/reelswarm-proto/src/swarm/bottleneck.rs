@@ -26,14 +26,19 @@ pub enum Bottleneck {
     Downlink,
     /// The peers offer no more, or their uplinks are full.
     Sources,
+    /// The configured limit of this device, or of its site.
+    RateLimit,
+    SiteLimit,
 }
 
-const BOTTLENECKS: [Bottleneck; 6] = [
+const BOTTLENECKS: [Bottleneck; 8] = [
     Bottleneck::Disk,
     Bottleneck::OtherTransfer,
     Bottleneck::SiteLink,
     Bottleneck::SwitchUplink,
     Bottleneck::Downlink,
+    Bottleneck::RateLimit,
+    Bottleneck::SiteLimit,
     Bottleneck::Sources,
 ];
 
@@ -60,6 +65,8 @@ pub fn find_bottleneck(exchange: &Exchange, context: &Context<'_>) -> Bottleneck
         downlink.get_file_rate(exchange.swarm_id, now) < MIN_UNSHARED_FRACTION * downlink.rate().get_rate(now);
     if exchange.is_storage_behind() {
         Bottleneck::Disk
+    } else if let Some(bottleneck) = context.budgets.find_bottleneck(exchange.swarm_id, now) {
+        bottleneck
     } else if exchange.is_yielding || downlink.is_paused(exchange.swarm_id, now) || (is_saturated && is_shared) {
         Bottleneck::OtherTransfer
     } else if is_saturated && sender_count >= MIN_SENDER_COUNT {
@@ -83,6 +90,8 @@ impl fmt::Display for Bottleneck {
             Self::SwitchUplink => "the uplink of this device's switch",
             Self::Downlink => "this device's link",
             Self::Sources => "its sources",
+            Self::RateLimit => "this device's rate limit",
+            Self::SiteLimit => "the site's limit",
         })
     }
 }

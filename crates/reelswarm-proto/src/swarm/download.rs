@@ -6,6 +6,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::Context;
 use super::exchange::{Exchange, MAX_OFFER_COUNT};
+use super::link_scheduler::Direction;
 use super::message::{Answer, PieceHeader};
 use super::peer::{Peer, PieceInFlight, remove_piece};
 use super::piece_picker::Candidates;
@@ -14,6 +15,11 @@ use super::window::Route;
 
 /// One slow lane among many must not stop its peer. The claims of a frozen peer all become late.
 const CLAIMS_PER_LATE_CLAIM: usize = 2;
+/// A source in another site may have this many claims however many are late.
+const MIN_REMOTE_CLAIM_COUNT: usize = 2;
+/// A peer in another site has nothing more to send once it has been silent for this time and this many round trips.
+const MIN_IDLE_SECONDS: f64 = 0.3;
+const IDLE_ROUND_TRIPS: f64 = 4.0;
 /// A relay claims only pieces that at least this many of its neighbours lack.
 const MIN_RELAY_RECEIVER_COUNT: usize = 3;
 
@@ -38,6 +44,7 @@ impl Exchange {
         let Some(claim) = timely_claim.or_else(|| remove_piece(&mut peer.late_claims, header.index)) else {
             return false;
         };
+        peer.delivered_claim_time = peer.delivered_claim_time.max(claim.time);
         if header.is_offer && peer.received_offers.len() < MAX_OFFER_COUNT {
             peer.received_offers.push_back(None);
         }
@@ -50,11 +57,13 @@ impl Exchange {
         peer.piece_delay = Some(delay);
         link.record_round_trip(latency_seconds);
         context.downlink.record_piece(self.swarm_id, route, now);
-        context.downlink.record_piece_delay(self.swarm_id, delay.as_secs_f64());
         context.downlink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
         if peer.is_in_other_zone {
             self.record_zone_latency(now - claim.time);
         }
+        let (peer, payload_bytes) = (&self.peers[peer_index], context.downlink.get_payload_bytes(self.swarm_id));
+        context.record_piece_delay(Direction::Down, self.swarm_id, peer, delay);
+        context.budgets.record_piece(self.get_flow_key(Direction::Down, peer), payload_bytes, now);
         is_timely
     }
 
@@ -79,7 +88,7 @@ impl Exchange {
             let mesh_size = mesh_size.max(self.compute_upload_window_size(Route::Mesh, context));
             while claim_counts.iter().sum::<usize>() + self.picker.storing_count() < self.max_buffered_count
                 && let Some(peer_index) =
-                    self.select_sender(is_paused || claim_counts[Route::Import as usize] < import_size)
+                    self.select_sender(is_paused || claim_counts[Route::Import as usize] < import_size, context)
             {
                 let peer = &self.peers[peer_index];
                 let route = peer.get_route(self.is_source);
@@ -99,11 +108,12 @@ impl Exchange {
 
     /// Returns the peer whose offer is answered next. The first claim from each source is outside the window, so that
     /// one seeder cannot take the window from the others.
-    fn select_sender(&self, can_import: bool) -> Option<usize> {
-        let can_answer = |peer: &Peer| {
+    fn select_sender(&self, can_import: bool, context: &mut Context<'_>) -> Option<usize> {
+        let mut can_answer = |peer: &Peer| {
             !peer.received_offers.is_empty()
-                && peer.late_claims.len() * CLAIMS_PER_LATE_CLAIM <= peer.claims.len()
+                && is_delivering(peer)
                 && (can_import || peer.is_mesh() || (peer.is_source && peer.claims.is_empty()))
+                && context.budgets.request_tokens(self.get_flow_key(Direction::Down, peer), context.now)
         };
         let senders = self.peers.iter().enumerate().filter(|(_, peer)| can_answer(peer));
         senders
@@ -149,6 +159,8 @@ impl Exchange {
                     self.router.record_first_copy(index);
                 }
 
+                let payload_bytes = context.downlink.get_payload_bytes(self.swarm_id);
+                context.budgets.charge_bytes(self.get_flow_key(Direction::Down, sender), payload_bytes, now);
                 self.picker.record_claim(index);
                 let peer = &mut self.peers[peer_index];
                 peer.probe_count = peer.probe_count.saturating_sub(1);
@@ -185,7 +197,15 @@ impl Exchange {
                 (true, true) => self.zone_latency.value(),
                 (false, _) => context.links.get_link(peer.id).round_trip_seconds(),
             };
-            let timeout = window.compute_timeout(round_trip_seconds);
+            let mut timeout = window.compute_timeout(round_trip_seconds);
+            // The link is idle, so a piece that later ones have overtaken waits for a retransmission.
+            let idle_seconds = MIN_IDLE_SECONDS + IDLE_ROUND_TRIPS * round_trip_seconds;
+            if !peer.is_same_site
+                && peer.received_offers.is_empty()
+                && (context.now - peer.last_message_time).as_secs_f64() > idle_seconds
+            {
+                timeout = timeout.min(context.now - peer.delivered_claim_time);
+            }
             while let Some(claim) = peer.claims.pop_front_if(|claim| context.now > claim.time + timeout) {
                 late_indexes.push(claim.index);
                 peer.late_claims.push_back(claim);
@@ -206,4 +226,11 @@ impl Exchange {
             |peer: &&mut Peer| peer.pieces.contains(index) && peer.sent_interest.stripes.contains_piece(index);
         self.peers.iter_mut().filter(can_send).for_each(Peer::request_offers);
     }
+}
+
+/// Returns whether the peer may get a further claim. Between sites, a lane can wait for a retransmission for many
+/// seconds, and the piece may have no other source.
+fn is_delivering(peer: &Peer) -> bool {
+    peer.late_claims.len() * CLAIMS_PER_LATE_CLAIM <= peer.claims.len()
+        || (peer.is_source && !peer.is_same_site && peer.claims.len() < MIN_REMOTE_CLAIM_COUNT)
 }

@@ -10,9 +10,10 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
 use super::Context;
 use super::bottleneck::{BottleneckMeter, find_bottleneck};
+use super::budget::FlowKey;
 use super::capacity::CapacityMeter;
-use super::delay::MAX_DELAY;
 use super::delta::DeltaMode;
+use super::link_scheduler::Direction;
 use super::message::{Interest, SwarmId, SwarmMessage, Update};
 use super::meter::{MovingAverage, RateMeter};
 use super::peer::Peer;
@@ -202,6 +203,10 @@ impl Exchange {
         counts
     }
 
+    pub fn get_flow_key(&self, direction: Direction, peer: &Peer) -> FlowKey {
+        FlowKey { direction, is_same_site: peer.is_same_site, swarm_id: self.swarm_id }
+    }
+
     pub fn find_peer(&self, peer_id: DeviceId) -> Option<usize> {
         self.peers.iter().position(|peer| peer.id == peer_id)
     }
@@ -288,16 +293,15 @@ impl Exchange {
         {
             peer.probe_count = 0;
         }
-        let link = context.links.get_link(peer.id);
-        let message_delay = *peer.message_delay.insert(link.record_arrival(update.send_time, context.now));
-        context.downlink.record_message_delay(peer.is_same_site, message_delay.min(MAX_DELAY).as_secs_f64());
-        let convert_delay = |delay_ms: u16| Duration::from_millis(delay_ms.into()).min(MAX_DELAY).as_secs_f64();
-        if let Some(delay_seconds) = update.message_queueing_ms.map(convert_delay) {
-            context.uplink.record_message_delay(peer.is_same_site, delay_seconds);
+        let message_delay = context.links.get_link(peer.id).record_arrival(update.send_time, context.now);
+        peer.message_delay = Some(message_delay);
+        context.record_message_delay(Direction::Down, peer.is_same_site, message_delay);
+        let convert_delay = |delay_ms: u16| Duration::from_millis(delay_ms.into());
+        if let Some(delay) = update.message_queueing_ms.map(convert_delay) {
+            context.record_message_delay(Direction::Up, peer.is_same_site, delay);
         }
-        if let Some(delay_seconds) = update.queueing_ms.map(convert_delay) {
-            link.record_outbound_delay(delay_seconds);
-            context.uplink.record_piece_delay(self.swarm_id, delay_seconds);
+        if let Some(delay) = update.queueing_ms.map(convert_delay) {
+            context.record_piece_delay(Direction::Up, self.swarm_id, peer, delay);
         }
         // An offer can overtake the piece header that announces the piece it suggests.
         for index in update.offers.iter().flatten().filter(|index| **index < self.layout.piece_count()) {
@@ -359,7 +363,11 @@ impl Exchange {
         self.ban_end_times.retain(|_, end_time| now < *end_time);
         self.update_yielding(context);
         // A download that yields to the log or to another file is not stalled, nor is a paused reader.
-        if self.is_yielding || self.picker.missing_count() == 0 || context.downlink.is_paused(self.swarm_id, now) {
+        if self.is_yielding
+            || self.picker.missing_count() == 0
+            || context.downlink.is_paused(self.swarm_id, now)
+            || context.budgets.find_bottleneck(self.swarm_id, now).is_some()
+        {
             self.last_progress_time = now;
         }
         self.update_standing(context);

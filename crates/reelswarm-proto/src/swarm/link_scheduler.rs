@@ -11,15 +11,9 @@ use reelswarm_crypto::PieceLayout;
 
 use super::message::SwarmId;
 use super::meter::{MovingAverage, RateMeter};
-use super::traffic_class::{Demand, TrafficClass};
+use super::traffic_class::{Demand, FileDemand, TrafficClass};
 use super::window::{Route, Window};
 
-/// A file has at least this many times the weight of all files of a lower class together.
-const CLASS_WEIGHT_RATIO: f64 = 8.0;
-/// No file has more than this many times the weight of a class or of a file in its own, so none starves.
-const MAX_WEIGHT_RATIO: f64 = 64.0;
-/// A fetch or a first replica is small beside a file of this many times its size.
-const SMALL_FILE_RATIO: u64 = 16;
 /// The least weight of larger first replicas beside any fetch, on the uplink and on the downlink. Other devices make up for
 /// the uploads of a crowd's member, but not for its downloads.
 const MIN_REPLICA_WEIGHTS: [f64; 2] = [0.25, 0.0625];
@@ -48,7 +42,7 @@ const PAYLOAD_GAIN: f64 = 1.0 / 32.0;
 /// Bounds the queue that arises when a run of unchanged pieces ends.
 const MIN_PAYLOAD_FRACTION: f64 = 1.0 / 8.0;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Direction {
     Up,
     Down,
@@ -72,6 +66,10 @@ struct Flow {
 }
 
 impl Flow {
+    fn get_file_demand(&self) -> FileDemand {
+        FileDemand { demand: self.demand, size_bytes: self.layout.size_bytes(), class_size: self.class_size }
+    }
+
     fn piece_bytes(&self) -> f64 {
         self.layout.piece_bytes() as f64 * self.payload_fraction.clamp(MIN_PAYLOAD_FRACTION, 1.0)
     }
@@ -154,6 +152,10 @@ impl LinkScheduler {
 
     pub fn set_demand(&mut self, swarm_id: SwarmId, demand: Demand) {
         self.get_flow(swarm_id).demand = demand;
+    }
+
+    pub fn get_file_demand(&self, swarm_id: SwarmId) -> FileDemand {
+        self.flows[&swarm_id].get_file_demand()
     }
 
     /// `piece_counts` has the pieces in flight by route.
@@ -293,36 +295,22 @@ impl LinkScheduler {
 
     /// Returns the weight of `flow` over that of `other`.
     fn compute_weight_ratio(&self, flow: &Flow, other: &Flow, now: Duration) -> f64 {
-        let (size_bytes, other_bytes) = (flow.layout.size_bytes(), other.layout.size_bytes());
         let outweighs = |flow: &Flow, other: &Flow| {
             other.is_relayed && !flow.is_relayed && flow.demand.class != TrafficClass::Repair
         };
         if outweighs(flow, other) {
-            return UNRELAYED_WEIGHT / flow.class_size;
-        } else if outweighs(other, flow) || (flow.demand.class, size_bytes) > (other.demand.class, other_bytes) {
-            return self.compute_weight_ratio(other, flow, now).recip();
+            UNRELAYED_WEIGHT / flow.class_size
+        } else if outweighs(other, flow) {
+            other.class_size / UNRELAYED_WEIGHT
+        } else {
+            let short_replica_bytes = SHORT_REPLICA_SECONDS * self.rate.get_peak_rate(now);
+            let min_replica_weight = MIN_REPLICA_WEIGHTS[self.direction as usize];
+            flow.get_file_demand().compute_weight_ratio(
+                other.get_file_demand(),
+                min_replica_weight,
+                short_replica_bytes,
+            )
         }
-        let crowd_ratio = 2f64.powi(i32::from(flow.demand.crowd_exponent) - i32::from(other.demand.crowd_exponent));
-        let is_small = size_bytes * SMALL_FILE_RATIO < other_bytes;
-        let clamp_ratio = |ratio: f64| ratio.clamp(MAX_WEIGHT_RATIO.recip(), MAX_WEIGHT_RATIO);
-        let lower_ratio = clamp_ratio(crowd_ratio.min(1.0) / CLASS_WEIGHT_RATIO);
-        let class_ratio = match (flow.demand.class, other.demand.class) {
-            (class, other_class) if class == other_class => {
-                // The large file loses the same number of bytes, however quickly the small one takes them.
-                let is_preferred = is_small && class != TrafficClass::Repair;
-                return clamp_ratio(if is_preferred { crowd_ratio.max(1.0) * CLASS_WEIGHT_RATIO } else { crowd_ratio });
-            }
-            (TrafficClass::Repair, _) | (_, TrafficClass::Playback) => lower_ratio,
-            _ if is_small => 1.0,
-            (TrafficClass::Replica, _)
-                if (size_bytes as f64) < SHORT_REPLICA_SECONDS * self.rate.get_peak_rate(now) =>
-            {
-                1.0
-            }
-            (TrafficClass::Replica, _) => lower_ratio.max(MIN_REPLICA_WEIGHTS[self.direction as usize]),
-            _ => lower_ratio,
-        };
-        class_ratio / flow.class_size
     }
 
     fn iterate_other_loaded_flows(&self, swarm_id: SwarmId) -> impl Iterator<Item = &Flow> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use reelswarm_crypto::{DeviceId, FileId};
 use serde::{Deserialize, Serialize};
 
+use super::budget::{LinkGrant, LinkReport};
 use super::delay::Timestamp;
 use super::delta::DeltaNotice;
 use super::piece_set::{PieceRuns, STRIPE_COUNT, Stripes};
@@ -84,6 +85,9 @@ pub enum SwarmMessage {
     Prioritize(SwarmId, Range<u32>),
     /// Between the drivers.
     Delta(SwarmId, Box<DeltaNotice>),
+    /// From a device to the allocator of its site's link, and the reply: the uplink, then the downlink.
+    LinkReports(Box<[LinkReport; 2]>),
+    LinkGrants(Box<[LinkGrant; 2]>),
 }
 
 impl SwarmMessage {
@@ -98,7 +102,8 @@ impl SwarmMessage {
                 COORDINATION_COST + report.0.as_ref().map_or(0, |report| report.paths.len())
             }
             Self::Importers { .. } | Self::RequestRelays(_) => COORDINATION_COST,
-            Self::Prioritize(..) | Self::Delta(..) => COORDINATION_COST,
+            Self::Prioritize(..) | Self::Delta(..) | Self::LinkGrants(_) => COORDINATION_COST,
+            Self::LinkReports(_) => OPEN_COST,
             Self::Withdraw(..) => 1,
             Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
         }

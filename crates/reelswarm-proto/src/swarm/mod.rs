@@ -6,9 +6,11 @@
 //! order, and any loss must be followed by [`Swarm::handle_disconnect`].
 
 mod bottleneck;
+mod budget;
 mod capacity;
 mod coordinator;
 mod delay;
+mod delay_samples;
 mod delta;
 mod direct_import;
 mod discovery;
@@ -49,6 +51,8 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
 pub use self::bottleneck::Bottleneck;
+use self::budget::Budgets;
+pub use self::budget::TrafficLimits;
 use self::coordinator::Coordinator;
 pub use self::delta::{DeltaMode, DeltaNotice};
 use self::discovery::Discovery;
@@ -88,6 +92,10 @@ pub trait SwarmDirectory {
     /// See [`crate::sync::Synchronizer::has_backlog`].
     fn has_log_backlog(&self) -> bool {
         false
+    }
+    /// The limits that apply now.
+    fn get_traffic_limits(&self) -> TrafficLimits {
+        TrafficLimits::default()
     }
 }
 
@@ -130,6 +138,7 @@ struct Context<'a> {
     learned_link: &'a mut LearnedLink,
     uplink: &'a mut LinkScheduler,
     downlink: &'a mut LinkScheduler,
+    budgets: &'a mut Budgets,
     actions: &'a mut VecDeque<SwarmAction>,
 }
 
@@ -155,6 +164,7 @@ struct Environment<D> {
     learned_link: LearnedLink,
     uplink: LinkScheduler,
     downlink: LinkScheduler,
+    budgets: Budgets,
     actions: VecDeque<SwarmAction>,
 }
 
@@ -170,6 +180,7 @@ impl<D: SwarmDirectory> Environment<D> {
             learned_link: &mut self.learned_link,
             uplink: &mut self.uplink,
             downlink: &mut self.downlink,
+            budgets: &mut self.budgets,
             actions: &mut self.actions,
         }
     }
@@ -202,6 +213,7 @@ impl<D: SwarmDirectory> Swarm<D> {
                 learned_link: LearnedLink::default(),
                 uplink: LinkScheduler::new(Direction::Up),
                 downlink: LinkScheduler::new(Direction::Down),
+                budgets: Budgets::default(),
                 actions: VecDeque::new(),
             },
             files: BTreeMap::new(),
@@ -310,6 +322,7 @@ impl<D: SwarmDirectory> Swarm<D> {
         exchange.delta_mode = self.delta_modes.get(&exchange.swarm_id).copied().unwrap_or_default();
         context.uplink.add_file(exchange.swarm_id, layout);
         context.downlink.add_file(exchange.swarm_id, layout);
+        context.budgets.read_limits(context.directory);
         exchange.update_demands(context);
         stored_pieces.iter().for_each(|index| exchange.add_stored_piece(*index, now));
         let mut discovery =
@@ -369,6 +382,7 @@ impl<D: SwarmDirectory> Swarm<D> {
         }
         context.uplink.remove_file(swarm_id);
         context.downlink.remove_file(swarm_id);
+        context.budgets.remove_file(swarm_id);
         if let Some(discovery) = discovery {
             discovery.leave_coordinator(swarm_id, context);
         }
@@ -445,6 +459,8 @@ impl<D: SwarmDirectory> Swarm<D> {
             SwarmMessage::Prioritize(swarm_id, indexes) => {
                 self.update_exchange(swarm_id, now, |exchange, _| exchange.router.prioritize_pieces(indexes));
             }
+            SwarmMessage::LinkReports(reports) => budget::handle_reports(peer, *reports, context),
+            SwarmMessage::LinkGrants(grants) => budget::handle_grants(peer, *grants, context),
             SwarmMessage::Leave(swarm_id) => {
                 self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_device(peer));
             }
@@ -486,6 +502,7 @@ impl<D: SwarmDirectory> Swarm<D> {
             }
         }
         context.links.remove_link(peer);
+        context.budgets.handle_disconnect(peer, now);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
@@ -499,6 +516,7 @@ impl<D: SwarmDirectory> Swarm<D> {
         let is_duplex = upload_rate.min(download_rate) > upload_rate.max(download_rate) / MAX_DUPLEX_RATIO;
         context.uplink.handle_tick(is_duplex, now);
         context.downlink.handle_tick(is_duplex, now);
+        budget::handle_tick(context);
         let download_count = self.files.values().filter(|file| file.exchange.is_fetching()).count();
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
             exchange.handle_tick(download_count, context);

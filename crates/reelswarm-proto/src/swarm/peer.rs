@@ -78,6 +78,8 @@ pub struct Peer {
     pub claims: VecDeque<PieceInFlight>,
     /// Claims that timed out. Their pieces may be claimed from other peers, and with many this peer gets no new claim.
     pub late_claims: VecDeque<PieceInFlight>,
+    /// The time of the latest claim whose piece has arrived.
+    pub delivered_claim_time: Duration,
     /// The queueing delays of its latest piece and message, until an update reports them.
     pub piece_delay: Option<Duration>,
     pub message_delay: Option<Duration>,
@@ -118,6 +120,7 @@ impl Peer {
             received_offers: VecDeque::new(),
             claims: VecDeque::new(),
             late_claims: VecDeque::new(),
+            delivered_claim_time: Duration::ZERO,
             piece_delay: None,
             message_delay: None,
         }

@@ -9,6 +9,7 @@ use rand::RngExt;
 use reelswarm_crypto::DeviceId;
 
 use super::exchange::{Exchange, MAX_OFFER_COUNT, ProtocolViolation};
+use super::link_scheduler::Direction;
 use super::message::{Answer, PieceHeader, SwarmMessage};
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::PieceSet;
@@ -48,6 +49,7 @@ impl Exchange {
         answer: Answer,
         context: &mut Context<'_>,
     ) -> Result<(), ProtocolViolation> {
+        let flow_key = self.get_flow_key(Direction::Up, &self.peers[peer_index]);
         let (peer, now) = (&mut self.peers[peer_index], context.now);
         let offer = peer.sent_offers.pop_front().ok_or(ProtocolViolation)?;
         let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
@@ -76,6 +78,7 @@ impl Exchange {
             }
             Answer::Busy => {}
         }
+        context.budgets.charge_bytes(flow_key, -context.uplink.get_payload_bytes(self.swarm_id), now);
         peer.next_offer_time =
             now + Duration::from_secs_f64((DECLINE_BACKOFF * link.answer_latency_seconds()).max(MIN_BACKOFF_SECONDS));
         Ok(())
@@ -171,6 +174,7 @@ impl Exchange {
                     context.uplink.get_window(route),
                     context.now,
                 )
+            && context.budgets.request_tokens(self.get_flow_key(Direction::Up, peer), context.now)
     }
 
     pub fn compute_upload_window_size(&self, route: Route, context: &Context<'_>) -> usize {
@@ -209,6 +213,8 @@ impl Exchange {
 
     fn record_offer(&mut self, peer_index: usize, suggested_index: Option<u32>, context: &mut Context<'_>) {
         self.update_upload_timeout(peer_index, context);
+        let flow_key = self.get_flow_key(Direction::Up, &self.peers[peer_index]);
+        context.budgets.charge_bytes(flow_key, context.uplink.get_payload_bytes(self.swarm_id), context.now);
         let offer = SentOffer { time: context.now, announced_count: self.stored_order.len(), suggested_index };
         self.peers[peer_index].sent_offers.push_back(offer);
     }
@@ -247,7 +253,8 @@ impl Exchange {
         context.links.get_link(peer.id).record_delivery(peer.piece_bytes, now);
         context.uplink.record_piece(self.swarm_id, peer.get_route(self.is_source), now);
 
-        let peer = &self.peers[peer_index];
+        let (peer, payload_bytes) = (&self.peers[peer_index], context.uplink.get_payload_bytes(self.swarm_id));
+        context.budgets.record_piece(self.get_flow_key(Direction::Up, peer), payload_bytes, now);
         let is_offer =
             !self.should_move_slot(peer, context) && self.can_take_offer(peer, self.count_free_slots(context), context);
         if is_offer {

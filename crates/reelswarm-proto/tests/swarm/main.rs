@@ -4,6 +4,7 @@ mod faulty_peers;
 mod fuzz;
 mod limits;
 mod network;
+mod rate_limits;
 mod readers;
 mod relays;
 mod requested_pieces;

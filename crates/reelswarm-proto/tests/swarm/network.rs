@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
 use reelswarm_proto::swarm::{
     PieceHeader, PieceRequest, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL, TrafficClass,
+    TrafficLimits,
 };
 
 pub const UPLOAD_BYTES_PER_SECOND: u64 = 1_000_000;
@@ -25,6 +26,7 @@ struct StaticDirectory {
     site_devices: Vec<Vec<DeviceId>>,
     seeder_count: usize,
     has_log_backlog: Rc<Cell<bool>>,
+    limits: Rc<Cell<TrafficLimits>>,
 }
 
 impl SwarmDirectory for StaticDirectory {
@@ -48,6 +50,10 @@ impl SwarmDirectory for StaticDirectory {
     fn has_log_backlog(&self) -> bool {
         self.has_log_backlog.get()
     }
+
+    fn get_traffic_limits(&self) -> TrafficLimits {
+        self.limits.get()
+    }
 }
 
 #[derive(Clone)]
@@ -70,6 +76,10 @@ pub struct Node {
     pub is_frozen: bool,
     pub sends_invalid_pieces: bool,
     pub has_log_backlog: Rc<Cell<bool>>,
+    pub limits: Rc<Cell<TrafficLimits>>,
+    /// The time of each piece that it has sent to another site, and of each that it has received from one.
+    pub site_link_times: [Vec<Duration>; 2],
+    site: usize,
     /// The times at which this node queued a piece for upload.
     pub upload_times: Vec<Duration>,
     /// The times at which a received piece failed verification.
@@ -107,12 +117,13 @@ impl Network {
         let mut site_devices = vec![Vec::new(); node_sites.iter().max().unwrap() + 1];
         node_sites.iter().enumerate().for_each(|(index, site)| site_devices[*site].push(to_device_id(index)));
         let create_node = |(index, &own_site)| {
-            let has_log_backlog = Rc::new(Cell::new(false));
+            let (has_log_backlog, limits) = (Rc::new(Cell::new(false)), Rc::<Cell<TrafficLimits>>::default());
             let directory = StaticDirectory {
                 own_site,
                 site_devices: site_devices.clone(),
                 seeder_count,
                 has_log_backlog: has_log_backlog.clone(),
+                limits: limits.clone(),
             };
             Node {
                 swarm: Swarm::new(to_device_id(index), directory, StdRng::from_rng(&mut rng)),
@@ -121,6 +132,9 @@ impl Network {
                 is_frozen: false,
                 sends_invalid_pieces: false,
                 has_log_backlog,
+                limits,
+                site_link_times: Default::default(),
+                site: own_site,
                 upload_times: Vec::new(),
                 rejection_times: Vec::new(),
                 stored_indexes: Vec::new(),
@@ -284,6 +298,10 @@ impl Network {
             departure_time = node.upload_end_time.max(self.now) + Duration::from_secs_f64(upload_seconds);
             node.upload_end_time = departure_time;
             node.upload_times.push(self.now);
+            if self.nodes[sender].site != self.nodes[receiver].site {
+                self.nodes[sender].site_link_times[0].push(departure_time);
+                self.nodes[receiver].site_link_times[1].push(departure_time);
+            }
             self.schedule_event(departure_time, Event::PieceSent { sender, receiver, index });
         }
         self.sent_packets.push(packet.clone());

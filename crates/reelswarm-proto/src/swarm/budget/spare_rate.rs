@@ -1,0 +1,174 @@
+//! Estimates what one direction of a site's link can carry beside its highest class.
+//!
+//! Delay alone cannot tell a full site link from the full uplinks of all senders. So it only starts an experiment: the
+//! lower classes yield, which shows the rate of the highest class without them. They then get the difference between
+//! that and the earlier total. If the link was not the bottleneck, this is nearly all that they had.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const AVERAGED_ROUND_COUNT: usize = 3;
+/// The lower classes yield until the highest has not grown by this factor for `PLATEAU_DURATION`.
+const MIN_GROWTH_FACTOR: f64 = 1.1;
+const PLATEAU_DURATION: Duration = Duration::from_millis(1500);
+/// The multiple of its rate that is then reserved for the highest class.
+const RESERVE_FACTOR: f64 = 1.1;
+/// The lower classes yield again if the highest falls below this part of that rate during congestion.
+const MIN_TOP_FRACTION: f64 = 0.85;
+/// The weight of one round in which the highest class exceeds that rate.
+const TOP_RATE_GAIN: f64 = 0.05;
+/// A probe raises their budget by this part of the total in each round. Without congestion, it at least doubles it.
+const PROBE_STEP_FRACTION: f64 = 0.15;
+const MAX_BUDGET_FACTOR: f64 = 10.0;
+/// A probe has found more capacity if it raised the total by this factor. Otherwise the pause before the next doubles.
+const MIN_PROBE_GAIN: f64 = 1.2;
+const MIN_PROBE_PAUSE: Duration = Duration::from_secs(8);
+const MAX_PROBE_PAUSE: Duration = Duration::from_secs(32);
+/// The least pause while the highest class congests the link alone.
+const CONGESTED_PROBE_PAUSE: Duration = Duration::from_secs(16);
+
+/// In bytes per second.
+#[derive(Clone, Copy, Default)]
+pub struct ClassRates {
+    pub top: f64,
+    pub lower: f64,
+}
+
+impl ClassRates {
+    fn total(self) -> f64 {
+        self.top + self.lower
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Unlimited,
+    Yielding {
+        plateau_rate: f64,
+        end_time: Duration,
+    },
+    Sharing(Share),
+}
+
+#[derive(Clone, Copy)]
+struct Share {
+    budget: f64,
+    /// The rate of the highest class without the others.
+    top_rate: f64,
+    start_time: Duration,
+    /// Whether the highest class took up most of what the others yielded.
+    is_link_full: bool,
+}
+
+/// It is valid for one highest class.
+#[derive(Default)]
+pub struct SpareRateEstimator {
+    state: State,
+    recent_rates: VecDeque<ClassRates>,
+    /// When the lower classes last began to yield.
+    congested_total_rate: f64,
+    congested_top_rate: f64,
+    probe_pause: Duration,
+}
+
+impl SpareRateEstimator {
+    /// Returns the budget of the lower classes. `None` is unlimited.
+    pub fn get_budget(&self) -> Option<f64> {
+        match self.state {
+            State::Unlimited => None,
+            State::Yielding { .. } => Some(0.0),
+            State::Sharing(share) => Some(share.budget),
+        }
+    }
+
+    pub fn record_round(&mut self, rates: ClassRates, is_congested: bool, now: Duration) {
+        let mean_rates = self.update_mean_rates(rates);
+        let yielding = State::Yielding { plateau_rate: rates.top, end_time: now + PLATEAU_DURATION };
+        self.state = match self.state {
+            State::Unlimited if !is_congested => State::Unlimited,
+            State::Sharing(share) if !is_congested || mean_rates.top >= MIN_TOP_FRACTION * share.top_rate => {
+                State::Sharing(self.probe_link(share, mean_rates, is_congested, now))
+            }
+            State::Unlimited | State::Sharing(_) => {
+                self.probe_pause = match mean_rates.total() > MIN_PROBE_GAIN * self.congested_total_rate {
+                    true => Duration::ZERO,
+                    false => (2 * self.probe_pause).clamp(MIN_PROBE_PAUSE, MAX_PROBE_PAUSE),
+                };
+                self.congested_total_rate = mean_rates.total().max(rates.total());
+                self.congested_top_rate = mean_rates.top;
+                yielding
+            }
+            State::Yielding { plateau_rate, .. } if is_congested && rates.top > MIN_GROWTH_FACTOR * plateau_rate => {
+                yielding
+            }
+            State::Yielding { end_time, .. } if now < end_time => {
+                // The pieces that were in flight still arrive.
+                self.congested_total_rate = self.congested_total_rate.max(mean_rates.total());
+                self.state
+            }
+            State::Yielding { .. } => {
+                let budget = (self.congested_total_rate - RESERVE_FACTOR * rates.top).max(0.0);
+                let is_link_full = 2.0 * budget < self.congested_total_rate - self.congested_top_rate;
+                State::Sharing(Share { budget, top_rate: mean_rates.top.min(rates.top), start_time: now, is_link_full })
+            }
+        };
+    }
+
+    fn probe_link(&self, mut share: Share, mean_rates: ClassRates, is_congested: bool, now: Duration) -> Share {
+        share.top_rate += TOP_RATE_GAIN * (mean_rates.top - share.top_rate).max(0.0);
+        let min_pause = if is_congested && share.is_link_full { CONGESTED_PROBE_PAUSE } else { Duration::ZERO };
+        if now >= share.start_time + self.probe_pause.max(min_pause) {
+            let step = (PROBE_STEP_FRACTION * mean_rates.total()).max(if is_congested { 0.0 } else { share.budget });
+            share.budget = (share.budget + step).min(MAX_BUDGET_FACTOR * mean_rates.total());
+        }
+        share
+    }
+
+    fn update_mean_rates(&mut self, rates: ClassRates) -> ClassRates {
+        self.recent_rates.truncate(AVERAGED_ROUND_COUNT - 1);
+        self.recent_rates.push_front(rates);
+        let count = self.recent_rates.len() as f64;
+        self.recent_rates.iter().fold(ClassRates::default(), |mean, rates| ClassRates {
+            top: mean.top + rates.top / count,
+            lower: mean.lower + rates.lower / count,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the mean rates in five minutes. On a full link, each class gets a part in proportion to its demand.
+    fn simulate_link(capacity: f64, max_rates: ClassRates, is_always_delayed: bool) -> ClassRates {
+        let (mut estimator, mut mean_rates) = (SpareRateEstimator::default(), ClassRates::default());
+        for round in 0..600 {
+            let lower = estimator.get_budget().unwrap_or(f64::INFINITY).min(max_rates.lower);
+            let factor = (capacity / (max_rates.top + lower)).min(1.0);
+            let rates = ClassRates { top: factor * max_rates.top, lower: factor * lower };
+            estimator.record_round(rates, is_always_delayed || factor < 1.0, Duration::from_millis(500) * round);
+            mean_rates.top += rates.top / 600.0;
+            mean_rates.lower += rates.lower / 600.0;
+        }
+        mean_rates
+    }
+
+    #[test]
+    fn highest_class_gets_a_link_that_it_can_fill() {
+        let rates = simulate_link(100.0, ClassRates { top: 101.0, lower: 400.0 }, false);
+        assert!(rates.top > 96.0, "top={}", rates.top);
+    }
+
+    #[test]
+    fn lower_classes_get_what_the_highest_cannot_use() {
+        let rates = simulate_link(100.0, ClassRates { top: 40.0, lower: 400.0 }, false);
+        assert!(rates.top > 38.0 && rates.lower > 50.0, "top={}, lower={}", rates.top, rates.lower);
+    }
+
+    #[test]
+    fn delay_of_other_links_costs_one_experiment() {
+        let rates = simulate_link(1000.0, ClassRates { top: 100.0, lower: 100.0 }, true);
+        assert!(rates.lower > 99.0, "lower={}", rates.lower);
+    }
+}
