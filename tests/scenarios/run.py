@@ -22,7 +22,7 @@ EXPECTED_FAILURE_PREFIX = "xfail_"
 EARLIER_BINARY_VARIABLE = "REELSWARM_EARLIER_BINARY"
 EARLIER_RELEASES = ("62e5c46", "8964bde")
 # A script whose source matches the pattern needs the device.
-DEVICE_PATTERNS = {"/dev/fuse": "bindfs|sshfs|exfat|ntfs", "/dev/loop-control": "-o loop|losetup"}
+DEVICE_PATTERNS = {"/dev/fuse": "bindfs|sshfs|exfat|ntfs", "/dev/loop-control": "-o loop|losetup|mount_ext4"}
 
 
 class Verdict(StrEnum):
@@ -90,6 +90,8 @@ def list_missing_capabilities(case: Case) -> list[str]:
         capabilities.append(variable)
     if "mkfs.btrfs" in source and "btrfs" not in Path("/proc/filesystems").read_text():
         capabilities.append("Btrfs")
+    if "limit_device" in source and not Path("/sys/fs/cgroup/blkio").is_dir():
+        capabilities.append("the blkio controller of cgroup v1")
     if not can_create_namespaces():
         capabilities.append("root, for namespaces and nftables")
     return capabilities

@@ -56,8 +56,32 @@ def get_waiting_reason(node):
     return node.get("watches")["rules"][0]["waiting_reason"]
 
 
+def limit_device(device_number, read_rate, write_rate):
+    """Limits one of the script's own block devices, in bytes per second. 0 is unlimited."""
+    for operation, rate in (("read", read_rate), ("write", write_rate)):
+        with open(f"/sys/fs/cgroup/blkio/blkio.throttle.{operation}_bps_device", "w") as file:
+            file.write(f"{os.major(device_number)}:{os.minor(device_number)} {rate}")
+
+
 def list_names(node):
     return sorted(file["name"] for file in node.get("files")["files"])
+
+
+def mount_ext4(world, size_mb):
+    """Returns the mount point of a new volume on a loop device, and its image. Only its users access the device."""
+    image_path, volume = f"{world.dir}/drive.img", f"{world.dir}/drive"
+    lib.sh(f"mkdir {volume} && truncate -s {size_mb}M {image_path}")
+    lib.sh(f"mkfs.ext4 -q -b 4096 -E lazy_journal_init=1 {image_path}")
+    lib.sh(f"mount -o loop,noatime,noinit_itable {image_path} {volume}")
+    world.mounts.append(volume)
+    return volume, image_path
+
+
+def read_device_counters(device_number):
+    """Returns the requests and the bytes that a block device has read, and the same for its writes."""
+    with open(f"/sys/dev/block/{os.major(device_number)}:{os.minor(device_number)}/stat") as file:
+        fields = [int(field) for field in file.read().split()]
+    return fields[0], fields[2] * 512, fields[4], fields[6] * 512
 
 
 @contextlib.contextmanager

@@ -37,7 +37,7 @@ pub use socket_owner::is_client_owned_by_user;
 pub use superblock::has_common_superblock;
 pub use system::{
     AccessMonitor, USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_exact_timestamps, has_stable_inodes,
-    has_visible_writer, is_every_write_observable, may_delay_frees, probe_lease, protect_dirty_pages,
+    has_visible_writer, is_every_write_observable, lacks_holes, may_delay_frees, probe_lease, protect_dirty_pages,
     start_mapping_search,
 };
 pub use uncached::{READ_ALIGNMENT_BYTES, UncachedFile};

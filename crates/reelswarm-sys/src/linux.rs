@@ -26,7 +26,9 @@ pub const USER_ATTRIBUTE_PREFIX: &[u8] = b"user.";
 
 // Values of `f_type`, from <linux/magic.h>.
 const BTRFS_MAGIC: u32 = 0x9123_683e;
+const EXFAT_MAGIC: u32 = 0x2011_bab0;
 const EXT4_MAGIC: u32 = 0xef53;
+const FUSE_MAGIC: u32 = 0x6573_5546;
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const XFS_MAGIC: u32 = 0x5846_5342;
 const CIFS_MAGIC: u32 = 0xff53_4d42;
@@ -54,6 +56,27 @@ pub fn may_delay_frees(path: &Path) -> bool {
 
 pub(crate) fn fills_holes(_path: &Path) -> bool {
     false
+}
+
+/// Whether the volume of `directory` writes zeros to the drive for each gap before a write, as exFAT does. The type of a
+/// FUSE volume does not tell that, so this may create a file in the private `directory`.
+pub fn lacks_holes(directory: &Path) -> bool {
+    const PROBE_BYTES: u64 = 1 << 20;
+    let probe_volume = || -> io::Result<bool> {
+        let path = directory.join("sparse");
+        let result = File::create(&path).and_then(|file| file.set_len(PROBE_BYTES)).and_then(|()| path.metadata());
+        fs::remove_file(path)?;
+        Ok(crate::get_allocated_bytes(result) >= PROBE_BYTES)
+    };
+    match rustix::fs::statfs(directory).map(|volume| volume.f_type as u32) {
+        Ok(EXFAT_MAGIC) => true,
+        // Only a volume on a block device has a major number. sshfs derives its block counts from the lengths.
+        Ok(FUSE_MAGIC) => {
+            rustix::fs::stat(directory).is_ok_and(|status| rustix::fs::major(status.st_dev) != 0)
+                && probe_volume().unwrap_or(false)
+        }
+        _ => false,
+    }
 }
 
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.

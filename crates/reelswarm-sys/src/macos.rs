@@ -41,6 +41,11 @@ pub(crate) fn fills_holes(path: &Path) -> bool {
     rustix::fs::statfs(path).is_ok_and(|volume| has_type(&volume, b"hfs\0"))
 }
 
+/// Whether the volume of `directory` writes zeros to the drive for each gap before a write.
+pub fn lacks_holes(directory: &Path) -> bool {
+    rustix::fs::statfs(directory).is_ok_and(|volume| has_type(&volume, b"exfat\0"))
+}
+
 /// Whether the ctime and [`start_mapping_search`] together show each write to `file`. Other volumes may have writers on
 /// other machines, cache their attributes, or store no ctime. `lsof` does not list the mappings of other users.
 pub fn is_every_write_observable(file: &File, _lease: LeaseOutcome) -> bool {

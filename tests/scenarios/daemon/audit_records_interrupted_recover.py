@@ -4,6 +4,7 @@ Steps: send the request, and close the connection as soon as the output exists. 
 Promise: O13. Expected: each output has a record.
 --control reads each reply before it closes the connection.
 """
+
 import json
 import os
 import socket

@@ -7,6 +7,7 @@ Steps:
 
 Promises: O11, S18, S19. Expected: cleo is not safe to erase. --control switches cleo off after the retraction.
 """
+
 import os
 import sys
 

@@ -4,6 +4,7 @@ Steps: cleo has audited one share. Her entries.redb is lost. Her daemon starts w
 
 Promises: O8, O13. Expected: one `share` record. --control leaves out the start without a network.
 """
+
 import json
 import os
 import sys

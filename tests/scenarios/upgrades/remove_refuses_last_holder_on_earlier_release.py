@@ -7,6 +7,7 @@ Steps:
 Promises: M7, S19, O9.
 Expected: a removal is refused, or the file stays recoverable. --control runs this release everywhere.
 """
+
 import os
 import sys
 

@@ -7,6 +7,7 @@ Steps:
 Promises: A3, O9. Expected: nothing is written to the mount point.
 --control subscribes with 62e5c46, so there is no rollback.
 """
+
 import os
 import sys
 

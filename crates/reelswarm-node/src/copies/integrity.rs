@@ -48,7 +48,11 @@ impl Copies {
     }
 
     pub(crate) async fn check_copy_presence(&self, file_id: FileId) -> Event {
-        match self.read_change_time(file_id).await {
+        let (change_time, store) = (self.read_change_time(file_id).await, self.store().clone());
+        // The page cache can answer everything else, and the monitor does not read an idle drive.
+        let result = run_blocking(move || change_time.map_or(Ok(()), |_| store.check_drive(file_id))).await;
+        let result = result.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot read a copy"));
+        match change_time.filter(|_| result.is_ok()) {
             None => Event::CopyDamaged(file_id),
             Some(time) if self.state.verified_change_times.lock().get_time(file_id) == Some(time) => {
                 Event::CopyPresent(file_id)

@@ -449,11 +449,11 @@ impl Engine {
         self.request_listing(swarm_id);
     }
 
-    /// Until a directory has its listing, each piece has to be written twice.
+    /// Until a directory has its listing, and on a volume without holes, a piece that arrives early is written twice.
     fn request_listing(&mut self, swarm_id: SwarmId) {
         let file = self.files.get_mut(&swarm_id).expect("callers pass an open file");
         let (storage, previous_count) = (&file.session.storage, file.urgent_piece_count);
-        file.urgent_piece_count = previous_count.max(storage.count_missing_listing_pieces());
+        file.urgent_piece_count = previous_count.max(storage.count_ordered_pieces());
         if file.urgent_piece_count > previous_count && file.uses.get_phase() == Phase::Fetching {
             self.update_requests(swarm_id);
         }

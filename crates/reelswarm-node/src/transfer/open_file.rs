@@ -30,7 +30,7 @@ pub struct OpenFile {
     pub uses: FileUses,
     pub negotiation: Negotiation,
     pub windows: ReadWindows,
-    /// The first pieces of a directory, which the swarm fetches before all others.
+    /// The first pieces, which the swarm fetches in order and before all others.
     pub urgent_piece_count: u32,
     pub downloaded_bytes: u64,
     pub uploaded_bytes: u64,

@@ -160,10 +160,10 @@ impl PieceStorage {
         copy.count_pieces()
     }
 
-    /// Returns how many of the first pieces a directory needs before it can be written.
-    pub fn count_missing_listing_pieces(&self) -> u32 {
+    /// Returns how many of the first pieces a target needs in order: the listing of a directory, or all on exFAT.
+    pub fn count_ordered_pieces(&self) -> u32 {
         let count_pieces = |target: &Arc<Target>| match &target.copy {
-            PieceCopy::Plaintext(copy) => copy.count_missing_listing_pieces(),
+            PieceCopy::Plaintext(copy) => copy.count_ordered_pieces(),
             PieceCopy::Sealed(_) => 0,
         };
         self.copies.lock().targets.iter().map(count_pieces).max().unwrap_or(0)

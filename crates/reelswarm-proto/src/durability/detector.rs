@@ -48,6 +48,11 @@ const MAX_REPORT_LAG: Duration = Duration::from_hours(2);
 const NORMALLY_ON_DELAY_DIVISOR: u32 = 12;
 const MIN_NORMALLY_ON_DELAY: Duration = Duration::from_hours(6);
 
+/// Returns for how long a workstation that is normally on may be silent before it counts as absent.
+pub fn compute_normally_on_delay(absence_delay: Duration) -> Duration {
+    (absence_delay / NORMALLY_ON_DELAY_DIVISOR).max(MIN_NORMALLY_ON_DELAY).min(absence_delay)
+}
+
 /// The state that survives a restart. Durations are milliseconds before the write.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct DetectorRecord {
@@ -346,7 +351,7 @@ impl FailureDetector {
         if context.is_storage(device_id) {
             self.storage_absence_delay
         } else if self.availability.is_normally_on(device, self.get_last_seen_time(device)) {
-            (self.absence_delay / NORMALLY_ON_DELAY_DIVISOR).max(MIN_NORMALLY_ON_DELAY).min(self.absence_delay)
+            compute_normally_on_delay(self.absence_delay)
         } else {
             self.absence_delay
         }

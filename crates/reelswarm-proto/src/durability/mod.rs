@@ -58,6 +58,7 @@ use self::copies::{CopyRecord, CopyTable};
 pub use self::copies::{OutputState, RetainedFile, SpaceLease, SpacePurpose, VolumeSpace};
 use self::declined::DeclinedFiles;
 use self::detector::FailureDetector;
+pub use self::detector::compute_normally_on_delay;
 use self::holder::RequestTable;
 pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{

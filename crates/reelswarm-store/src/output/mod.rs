@@ -62,6 +62,8 @@ pub(crate) struct StagedOutput {
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
     writer: BulkWriter,
+    /// Each byte before a write reaches the drive, as a zero if it is missing.
+    lacks_holes: bool,
     read_back: Arc<ReadBack>,
     /// Covers the timestamps that the items had at the start of the last final pass. A write resets it.
     final_stamp: Mutex<Option<blake3::Hash>>,
@@ -94,7 +96,7 @@ impl StagedOutput {
                 let mode = read_back.guard().restrict_mode(0o666);
                 let file = File::options().write(true).create_new(true).mode(mode).open(&content_path);
                 let file = file.add_context("stage", path)?;
-                if !reelswarm_sys::fills_holes(&content_path) {
+                if !reelswarm_sys::fills_holes(&content_path) && !reelswarm_sys::lacks_holes(&staging.0) {
                     reelswarm_sys::allocate_file(&file, size_bytes).add_context("allocate", path)?;
                 }
                 drop(file);
@@ -146,6 +148,7 @@ impl StagedOutput {
             path: path.to_owned(),
             size_bytes,
             content,
+            lacks_holes: reelswarm_sys::lacks_holes(&staging.0),
             staging,
             written_ranges,
             cache_window,
@@ -158,6 +161,11 @@ impl StagedOutput {
 
     pub(crate) fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Whether writes should ascend.
+    pub(crate) fn lacks_holes(&self) -> bool {
+        self.lacks_holes
     }
 
     pub(crate) fn content_path(&self) -> PathBuf {

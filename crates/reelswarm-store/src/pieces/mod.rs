@@ -16,6 +16,7 @@ use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -43,8 +44,10 @@ const SHARD_COUNT: usize = 64;
 const LOW_INODE_COUNT: u64 = 16;
 const HANDLE_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDLE_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// The largest unit of the page cache, which is evicted only as a whole.
-const MAX_FOLIO_BYTES: u64 = 2 << 20;
+/// A shard that stays locked for this long is waiting for the drive.
+const SHARD_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A drive that has answered a read counts as working for this long.
+const DRIVE_READ_VALIDITY: Duration = Duration::from_mins(1);
 
 type OpenCopies = HashMap<FileId, Weak<StoredCopy>>;
 
@@ -61,6 +64,9 @@ pub struct PieceStore {
     /// The other volumes that have had outputs, by device number. A hanging one blocks only its own outputs.
     output_allocations: Mutex<HashMap<u64, Arc<Mutex<Allocations>>>>,
     read_backs: ProgressTable,
+    /// The end of the last read by [`Self::check_readable`], or of the opening. `None` after a failed read.
+    drive_read_time: Mutex<Option<Instant>>,
+    pending_read_count: AtomicUsize,
 }
 
 /// What the header and the last record of a stored copy say.
@@ -102,6 +108,8 @@ impl PieceStore {
             allocations: Mutex::default(),
             output_allocations: Mutex::default(),
             read_backs: ProgressTable::default(),
+            drive_read_time: Mutex::new(Some(Instant::now())),
+            pending_read_count: AtomicUsize::default(),
         };
         // A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
         for file_id in store.list_file_ids()? {
@@ -239,8 +247,29 @@ impl PieceStore {
         self.check_available()?;
         let Some(path) = file_id.map(|file_id| self.get_copy_path(file_id)) else { return Ok(()) };
         let Some(file) = allow_missing(File::open(&path)).add_context("open", &path)? else { return Ok(()) };
-        reelswarm_sys::advise_cache(&file, 0..MAX_FOLIO_BYTES, reelswarm_sys::CacheAdvice::Evict);
-        file.read_at(&mut [0], 0).map(drop).add_context("read", &path)
+        self.pending_read_count.fetch_add(1, Ordering::Relaxed);
+        let _ = reelswarm_sys::evict_cached_range(&file, 0..1);
+        let result = file.read_at(&mut [0], 0).map(drop).add_context("read", &path);
+        self.pending_read_count.fetch_sub(1, Ordering::Relaxed);
+        *self.drive_read_time.lock() = result.is_ok().then(Instant::now);
+        result
+    }
+
+    /// As [`Self::check_readable`], unless the drive has just answered. Precedes an answer that counts the copy.
+    pub fn check_drive(&self, file_id: FileId) -> Result<()> {
+        if self.has_read_drive(DRIVE_READ_VALIDITY) { Ok(()) } else { self.check_readable(Some(file_id)) }
+    }
+
+    /// Whether the drive may stay asleep: it has answered within `max_idle_duration`, no copy is open, and nothing waits for it.
+    pub fn is_drive_idle(&self, max_idle_duration: Duration) -> bool {
+        let is_unused = |copies: MutexGuard<OpenCopies>| copies.values().all(|copy| copy.strong_count() == 0);
+        self.has_read_drive(max_idle_duration)
+            && self.pending_read_count.load(Ordering::Relaxed) == 0
+            && self.shards.iter().all(|shard| shard.try_lock_for(SHARD_LOCK_TIMEOUT).is_some_and(is_unused))
+    }
+
+    fn has_read_drive(&self, max_age: Duration) -> bool {
+        self.drive_read_time.lock().is_some_and(|time| time.elapsed() < max_age)
     }
 
     /// Creates an unnamed file, because the mode and the mount flags do not show every volume that refuses writes.

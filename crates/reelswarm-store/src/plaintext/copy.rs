@@ -18,6 +18,7 @@ use reelswarm_sys::is_mounted;
 use super::content::{FileStamp, get_piece_range, inspect_content, is_lasting_error, read_content, read_stamp};
 use super::deferred::DeferredPieces;
 use super::record::{Header, RecordEncoder, RecordReader};
+use super::reorder_buffer::ReorderBuffer;
 use super::volume_access::VolumeAccess;
 use crate::attributes::FileMetadata;
 use crate::buffer::PooledBuffer;
@@ -37,6 +38,8 @@ pub struct PlaintextCopy {
     backing: RwLock<Backing>,
     is_invalid: AtomicBool,
     has_costly_sync: bool,
+    /// Only for a volume without holes. Its lock is acquired before that of `pieces`, and held during writes.
+    reorder_buffer: Option<Mutex<ReorderBuffer>>,
     allocation: Mutex<Option<Arc<OutputAllocation>>>,
     missing_listing_count: AtomicU32,
     pieces: Mutex<PieceTable>,
@@ -116,6 +119,7 @@ impl PlaintextCopy {
         allocation: Option<Arc<OutputAllocation>>,
     ) -> Self {
         let subtree_count = if matches!(backing.content, Content::Staged(_)) { signed_hashes.len() } else { 0 };
+        let end_index = signed_hashes.iter().rposition(Option::is_some).map_or(0, |index| index + 1);
         let deferred_path = backing.header.get_staging_directory().0.join(DEFERRED_NAME);
         let lacks_listing = backing.header.kind == ShareKind::Directory && backing.content.get_listing().is_none();
         Self {
@@ -128,6 +132,8 @@ impl PlaintextCopy {
             missing_listing_count: u32::from(lacks_listing).into(),
             has_costly_sync: matches!(&backing.content, Content::Staged(_))
                 && reelswarm_sys::fills_holes(&backing.header.get_content_path()),
+            reorder_buffer: matches!(&backing.content, Content::Staged(output) if output.lacks_holes())
+                .then(|| ReorderBuffer::new(layout.piece_bytes(), end_index as u32).into()),
             backing: RwLock::new(backing),
             is_invalid: AtomicBool::new(false),
             pieces: Mutex::new(PieceTable {
@@ -184,8 +190,13 @@ impl PlaintextCopy {
         }
     }
 
+    /// Returns how many of the first pieces should arrive in order, because other bytes would be written twice.
+    pub fn count_ordered_pieces(&self) -> u32 {
+        if self.reorder_buffer.is_some() { self.layout.piece_count() } else { self.count_missing_listing_pieces() }
+    }
+
     /// Returns how many pieces at the start of a staged directory are known to be needed before any can be written.
-    pub fn count_missing_listing_pieces(&self) -> u32 {
+    fn count_missing_listing_pieces(&self) -> u32 {
         self.missing_listing_count.load(Ordering::Acquire)
     }
 
@@ -205,7 +216,7 @@ impl PlaintextCopy {
         let result =
             self.defer_piece(output, index, ciphertext, signed_hash).and_then(|is_deferred| match is_deferred {
                 true => self.write_deferred_pieces(output),
-                false => self.write_plaintext(output, index, ciphertext, signed_hash),
+                false => self.write_in_order(output, index, ciphertext, signed_hash),
             });
         self.pieces.lock().writing_indexes.remove(&index);
         self.write_finished.notify_all();
@@ -238,7 +249,7 @@ impl PlaintextCopy {
             let mut deferred_pieces = self.deferred_pieces.lock();
             let Some(index) = deferred_pieces.get_last_index() else { break };
             if let Some((ciphertext, hash)) = deferred_pieces.read_piece(index).add_context("read", output.path())? {
-                self.write_plaintext(output, index, &ciphertext, hash)?;
+                self.write_in_order(output, index, &ciphertext, hash)?;
             }
             deferred_pieces.remove_last_piece().add_context("write", output.path())?;
         }
@@ -249,6 +260,19 @@ impl PlaintextCopy {
         let mut plaintext = PooledBuffer::new(self.layout.plaintext_len(index));
         self.cipher.open_piece(index, ciphertext, &mut plaintext)?;
         Ok(plaintext)
+    }
+
+    fn write_in_order(&self, output: &StagedOutput, index: u32, ciphertext: &[u8], hash: SignedHash) -> Result<()> {
+        let Some(mut buffer) = self.reorder_buffer.as_ref().map(Mutex::lock) else {
+            return self.write_plaintext(output, index, ciphertext, hash);
+        };
+        buffer.insert_piece(index, ciphertext, hash);
+        self.pieces.lock().signed_hashes[index as usize] = Some(hash);
+        while let Some((index, (ciphertext, hash))) = buffer.take_due_piece() {
+            let result = self.write_plaintext(output, index, &ciphertext, hash);
+            result.inspect_err(|_| self.pieces.lock().discard_piece(index as usize))?;
+        }
+        Ok(())
     }
 
     fn write_plaintext(&self, output: &StagedOutput, index: u32, ciphertext: &[u8], hash: SignedHash) -> Result<()> {
@@ -283,6 +307,10 @@ impl PlaintextCopy {
         let signed_hash = signed_hash.ok_or(StoreError::MissingPiece { file_id, piece_index: index })?;
         if is_unchecked && let Some(result) = self.deferred_pieces.lock().read_piece(index).transpose() {
             return result.map_err(|_| corrupt_piece);
+        }
+        let reorder_buffer = self.reorder_buffer.as_ref().filter(|_| is_unchecked);
+        if let Some(piece) = reorder_buffer.and_then(|buffer| buffer.lock().get_piece(index)) {
+            return Ok(piece);
         }
         let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
         let (offset, length) = (self.layout.plaintext_offset(index), self.layout.plaintext_len(index));

@@ -7,6 +7,7 @@ mod content;
 mod copy;
 mod deferred;
 mod record;
+mod reorder_buffer;
 #[cfg(test)]
 mod tests;
 mod volume_access;

@@ -38,7 +38,8 @@ pub(crate) fn start_maintenance(
     let interval = config.scrub_interval.min(MAX_PRESENCE_CHECK_INTERVAL);
     let max_outage_duration = config.repair_delay.min(config.storage_repair_delay);
     tasks.spawn(run_presence_checks(copies.clone(), interval, max_outage_duration));
-    tasks.spawn(store_monitor::run_store_monitor(copies.clone(), interval, max_outage_duration));
+    let max_idle_duration = store_monitor::compute_max_idle_duration(config, max_outage_duration);
+    tasks.spawn(store_monitor::run_store_monitor(copies.clone(), interval, max_idle_duration, max_outage_duration));
     tasks.spawn(scrub::run_startup_verification(copies.clone()));
     tasks.spawn(scrub::run_background_scrub(copies.clone(), config.clone(), scrub_progress));
 }

@@ -5,10 +5,12 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use reelswarm_proto::durability::compute_normally_on_delay;
 use tokio::time::{sleep, timeout};
 
 use super::{list_complete_copies, report_outage};
 use crate::blocking::run_blocking;
+use crate::config::{Config, StorageRole};
 use crate::copies::Copies;
 use crate::error::NodeError;
 
@@ -17,15 +19,32 @@ const READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// The timeout is counted in this many steps, so that a suspension of the process counts as only one.
 const TIMEOUT_STEP_COUNT: u32 = 20;
 
-/// Reads a block of another copy after each `interval`, on at most one thread.
-pub(crate) async fn run_store_monitor(copies: Copies, interval: Duration, max_outage_duration: Duration) {
+/// Probes the store after each `interval`, on at most one thread. A probe reads a block of another copy, unless the drive is
+/// idle and has answered within `max_idle_duration`.
+pub(crate) async fn run_store_monitor(
+    copies: Copies,
+    interval: Duration,
+    max_idle_duration: Duration,
+    max_outage_duration: Duration,
+) {
     let mut monitor = StoreMonitor::new(copies.clone(), READ_TIMEOUT, max_outage_duration);
     for probe_index in 0usize.. {
         sleep(interval).await;
         let (file_ids, store) = (list_complete_copies(&copies), copies.store().clone());
         let file_id = file_ids.get(probe_index % file_ids.len().max(1)).copied();
-        monitor.await_probe(run_blocking(move || store.check_readable(file_id)), interval).await;
+        let probe = move || store.check_readable(file_id.filter(|_| !store.is_drive_idle(max_idle_duration)));
+        monitor.await_probe(run_blocking(probe), interval).await;
     }
+}
+
+/// Returns for how long an idle drive stays unread. Its copies are then still withdrawn by the time at which the other
+/// holders would replace those of a machine that is switched off.
+pub(crate) fn compute_max_idle_duration(config: &Config, max_outage_duration: Duration) -> Duration {
+    let absence_delay = match config.storage_role {
+        StorageRole::Storage => max_outage_duration,
+        _ => compute_normally_on_delay(config.repair_delay),
+    };
+    absence_delay.saturating_sub(max_outage_duration).min(config.scrub_interval)
 }
 
 struct StoreMonitor {
