@@ -14,12 +14,13 @@ removal needs no majority of admins.
 
 ## Fix
 
-The devices that answer for the epoch keys are witnesses. Skipping the check only for the admin's own keys would instead make most removals
+The devices that answer for the epoch keys are witnesses, if any file may be in its grace period. My first version lacked that condition, and refused
+a second admin's removal of a stopped device in a group that had never retracted a file. Skipping the check only for the admin's own keys would instead make most removals
 ask every device.
 
 ## Cost
 
-An admin who lacks an epoch key of a silent target needs a majority of admins, also if no retracted file has that epoch.
+An admin who lacks an epoch key of a silent target needs a majority of admins, also if the retracted files have other epochs.
 
 ## Test
 

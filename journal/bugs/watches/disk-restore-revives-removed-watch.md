@@ -49,3 +49,5 @@ Three tests assert something else than before, because the promise has changed:
 | `watch_that_a_restore_revives_waits_and_then_holds_what_its_directory_has_received` | Deleting the second marker file continued the watch | `watches resume` does. A restore that is still running also deletes such files |
 | `watch_that_a_restore_revives_without_tombstones_holds_what_its_directory_has_received` | The only device's watch continued by itself | It is paused, also after a join and a restart, until it is added again |
 | `released_rules_keep_their_ids_and_repeat_nothing` | The extracted watch of `8964bde` continued by itself | It is paused, since an extracted archive is a restore. The other assertions follow its resumption |
+
+`watches/touch_releases_held_directory.py` restores a watch in its set-up. It got a second device for that, and asserts the same.

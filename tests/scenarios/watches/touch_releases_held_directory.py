@@ -14,7 +14,8 @@ IS_CONTROL = "--control" in sys.argv
 
 
 def run_scenario(world):
-    ana = world.add("ana")
+    # The other device shows that the restored watch was not removed.
+    ana, _ = world.add("ana"), world.add("ben")
     directory = f"{ana.home}/exports"
     os.mkdir(directory)
     assert ana.cli("watch", directory, "--quiet-period", "1")[0] == 0

@@ -60,7 +60,7 @@ impl Removals {
             let (copies, keys, retracted_keys) = tokio::join!(
                 check_copies(self, &file_ids, &excluded_ids),
                 check_keys(&self.rpc, removed_ids, &excluded_ids),
-                check_retracted_keys(&self.rpc, removed_ids, &excluded_ids)
+                check_retracted_keys(self, removed_ids, &excluded_ids)
             );
             let has_remote_witness = [&copies, &keys, &retracted_keys]
                 .into_iter()
@@ -204,13 +204,14 @@ async fn check_keys(
 /// As [`check_keys`], for retracted files. Only their holders have their wraps, and the search asks every device. It is
 /// therefore skipped if a remaining device answers for each epoch key that `removed_ids` can derive.
 async fn check_retracted_keys(
-    rpc: &RpcClient,
+    removals: &Removals,
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> CheckResult {
+    let rpc = &removals.rpc;
     let epochs = find_lost_keys(rpc, KeySurvey::for_epochs(rpc.replica()), removed_ids, excluded_ids).await;
     if epochs.groups.is_empty() {
-        return Ok(epochs.reachable_ids);
+        return Ok(if may_have_retracted_files(removals).await { epochs.reachable_ids } else { BTreeSet::new() });
     }
 
     let files = RecoverySearch::new(rpc.clone(), false).list_file_entries().await;
@@ -224,6 +225,13 @@ async fn check_retracted_keys(
             rpc.replica().read_log(|log| name_files(log, &file_ids))
         )
     })
+}
+
+/// Whether any file may be in its grace period. An earlier release announces no pin of one, so the audit record counts too.
+async fn may_have_retracted_files(Removals { replica, witnesses, .. }: &Removals) -> bool {
+    let has_retracted_pin = |device_id| replica.read_log(|log| !log.list_retracted_pins(device_id).is_empty());
+    !witnesses.list_recent_retractions().await.is_ok_and(|file_ids| file_ids.is_empty())
+        || replica.list_current_devices().into_iter().any(has_retracted_pin)
 }
 
 /// Keeps the groups of `survey` whose keys `removed_ids` can derive, and no answering device outside `excluded_ids` can.
