@@ -40,7 +40,7 @@ pub use fingerprint::{
     FileIdentities, Fingerprint, compute_content_digest, compute_fingerprint, compute_partial_fingerprint,
     compute_whole_fingerprint,
 };
-pub use listing::{Entry, EntryKind};
+pub use listing::{Entry, EntryKind, MAX_DIRECTORY_ENTRY_COUNT};
 pub use piece_copy::PieceCopy;
 pub use pieces::{CopySummary, CopyVerification, OutputAllocation, PieceStore, StoredCopy, VolumeUsage};
 pub use plaintext::{OutputCondition, OutputRequest, OutputStore, OutputSummary, PlaintextCopy, Staging, StreamReader};

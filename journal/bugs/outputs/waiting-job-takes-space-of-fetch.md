@@ -1,6 +1,6 @@
 # A job that waits for an absent holder makes other fetches fail for lack of space
 
-Found by the tester of the clients. **Open.**
+Found by the tester of the clients.
 
 ## How it shows
 
@@ -13,17 +13,23 @@ exits 7 although the volume holds no data, and a job of the same priority fails.
 A stalled job keeps its attempt, and with it its reservation and the claim on its staging. `release_idle_space` skips a claimed staging, and
 the selector stops a stalled job only for one of a higher priority.
 
-## Designs that were considered
+## Fix
 
-None was built.
+A reservation that lacks space asks the other fetches to that volume (`transfer/space.rs`). One that stores no piece for 5 s releases its lease and its
+unwritten blocks, and keeps its pieces. It then waits until a holder supplies a missing piece, and only then reserves again. This covers jobs, commands and
+`--include`, and a `share` asks in the same way.
 
-- Reserving only once a holder answers misses a holder that leaves at 1%, and delays exit 7 for a file that can never fit.
-- On `NoSpace`, the scheduler could stop the stalled attempts on that volume. A job counts as stalled after 5 s, so a short outage would give
-  the space of a nearly complete job to a later one, which may be waiting too. The displaced job fails when it starts again, although it
-  completes today. It would have to stay queued, also across a restart, which needs a new field in its record. It must not displace others in
-  turn, and the retry delay, of up to 64 minutes, would have to end when its holder returns. That is too large a change of the scheduler to
-  make without a further round of fault tests, for a failure that is reported and loses nothing.
+| Option | Why not |
+|---|---|
+| Reserve only once a holder answers | Misses a holder that leaves at 1%, and delays exit 7 for a file that can never fit |
+| The scheduler stops stalled jobs | Covers no command. The displaced job needs a new stored state, must not displace others in turn, and its retry delay would have to end when its holder returns |
+| The fetch itself yields, and waits for one piece | Chosen. The scheduler sees the same running job, and nothing is stored. The piece is the evidence that prevents two waiting jobs from alternating |
+
+## Cost
+
+A fetch that needs a waiting one's space starts 5 s later. The displaced one exits 7 if the space is gone when its holder returns; one of the two had to.
+A `seed` or a replica that waits for a holder does not yield.
 
 ## Test
 
-`jobs/xfail_waiting_job_leaves_space_for_fetch.py`, also with `--job`.
+`tests/scenarios/jobs/waiting_job_leaves_space_for_fetch.py`, also with `--job`, and `displaced_fetches_continue.py`.

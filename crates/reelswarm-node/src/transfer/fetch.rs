@@ -19,6 +19,8 @@ use super::error::{StepError, run_step};
 use super::fill::fill_pieces;
 use super::output::{LeasedOutput, PreparedOutput};
 use super::session::{SessionEvent, SessionGuard};
+use super::space::{ListingSource, SpaceRequest, SpaceRequests};
+use super::staging::KeptStaging;
 use super::storage::Target;
 use crate::blocking::run_blocking;
 use crate::catalog::{FileInfo, FileLookup};
@@ -83,6 +85,10 @@ impl Transfers {
     }
 }
 
+fn iter_missing_pieces(copy: &PieceCopy) -> impl Iterator<Item = u32> {
+    (0..copy.layout().piece_count()).filter(|&index| !copy.has_piece(index))
+}
+
 /// The fields are dropped in their order, so the session ends before its copy loses its lease.
 struct Fetch<'a> {
     transfers: &'a Transfers,
@@ -93,11 +99,14 @@ struct Fetch<'a> {
     guard: Option<SessionGuard>,
     output: Option<LeasedOutput>,
     lease: Option<CopyLease>,
+    space_requests: Option<SpaceRequests>,
+    kept_staging: Option<KeptStaging>,
 }
 
 impl<'a> Fetch<'a> {
     fn new(transfers: &'a Transfers, file_id: FileId, kind: TransferKind, class: TrafficClass) -> Self {
-        Self { transfers, file_id, kind, class, output_location: None, guard: None, output: None, lease: None }
+        let (output_location, guard, output, lease, space_requests, kept_staging) = Default::default();
+        Self { transfers, file_id, kind, class, output_location, guard, output, lease, space_requests, kept_staging }
     }
 
     async fn run_steps(&mut self) -> Result<SealedDigest, NodeError> {
@@ -125,7 +134,14 @@ impl<'a> Fetch<'a> {
                         let error = NodeError::other(format!("the uploaded copy of {file_id} has lost pieces"));
                         timeout(RESCUE_DOWNLOAD_TIMEOUT, self.run_download(&info)).await.unwrap_or(Err(error.into()))
                     }
-                    (Step::Transfer, _) => self.run_download(&info).await,
+                    (Step::Transfer, _) => match self.download_until_displaced(&info).await {
+                        Ok(result) => result,
+                        Err(request) => {
+                            self.yield_space(request).await?;
+                            transfer = Transfer::new(file_id, kind);
+                            continue;
+                        }
+                    },
                     (Step::Commit, Some((root, sealed_digest))) => self.commit_copy(root, &sealed_digest).await,
                     (Step::Finish, Some((_, sealed_digest))) => return Ok(sealed_digest),
                     (Step::Commit | Step::Finish, None) => unreachable!("`poll_step` has waited for the manifest"),
@@ -152,8 +168,36 @@ impl<'a> Fetch<'a> {
             return Ok(());
         };
         let file_key = context.replica.wait_until(|| context.catalog.unwrap_file_key(file_id).transpose()).await?;
-        self.output = Some(self.transfers.stage_output(file_id, info, file_key, path, &volume).await?);
+        self.space_requests = None;
+        let staging = self.transfers.stage_output(file_id, info, file_key, path, &volume, Some(ListingSource::Swarm));
+        (self.output, self.space_requests) = Some(staging.await?).unzip();
         Ok(())
+    }
+
+    async fn download_until_displaced(&mut self, info: &FileInfo) -> Result<Result<(), StepError>, SpaceRequest> {
+        let Some(mut requests) = self.space_requests.take() else { return Ok(self.run_download(info).await) };
+        let copy = self.get_guard().target.copy.clone();
+        let count_missing_pieces = || Some(iter_missing_pieces(&copy).count() as u64).filter(|&count| count > 0);
+        let result = tokio::select! {
+            result = self.run_download(info) => Ok(result),
+            request = requests.wait_for_displacement(count_missing_pieces) => Err(request),
+        };
+        // Another request must not be dropped before the lease is.
+        if !matches!(result, Ok(Ok(()))) {
+            self.space_requests.get_or_insert(requests);
+        }
+        result
+    }
+
+    /// Releases the output's space, and waits until a holder supplies one of its missing pieces.
+    async fn yield_space(&mut self, request: SpaceRequest) -> Result<(), NodeError> {
+        let (path, _) = self.output_location.as_ref().expect("only an output receives requests for its space");
+        let copy = &self.get_guard().target.copy;
+        let offset = copy.layout().plaintext_offset(iter_missing_pieces(copy).next().unwrap_or_default());
+        self.kept_staging = Some(self.transfers.stagings.keep_staging(self.file_id, path));
+        (self.guard, self.output, self.space_requests) = (None, None, None);
+        drop(request);
+        self.transfers.open_reader(self.file_id, self.class).await?.read_range(offset..offset + 1).await.map(drop)
     }
 
     /// After a failed attempt, the new session also restarts the exchange with the pieces that remain.

@@ -29,6 +29,7 @@ mod selection;
 mod selection_history;
 mod serving_slots;
 mod session;
+mod space;
 mod staging;
 mod stall_monitor;
 mod storage;
@@ -43,7 +44,7 @@ use reelswarm_proto::swarm::{Bottleneck, TrafficClass};
 pub use reelswarm_proto::transfer::Phase;
 use reelswarm_store::{LinkPolicy, PieceStore, ReadBackProgress};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 
 use self::engine::{Engine, EngineEvent, EngineSender};
 pub use self::import::CopyImport;
@@ -52,6 +53,7 @@ pub(crate) use self::piece_stream::{PieceSender, receive_batch, receive_sealed_p
 pub use self::reader::RangeReader;
 pub(crate) use self::recovery::Recovery;
 pub use self::relay::RelayStatus;
+use self::space::{SPACE_REQUEST_CAPACITY, SpaceRequest};
 pub use self::staging::StagingTable;
 use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
@@ -167,6 +169,7 @@ pub struct Transfers {
     context: Arc<TransferContext>,
     engine: EngineSender,
     stagings: StagingTable,
+    space_requests: broadcast::Sender<SpaceRequest>,
     /// Rewritten by the engine at every tick.
     progress: Arc<Mutex<BTreeMap<FileId, TransferProgress>>>,
     relay_status: Arc<Mutex<RelayStatus>>,
@@ -178,7 +181,8 @@ impl Transfers {
 
         let (context, progress, relay_status) = (Arc::<TransferContext>::new(context), Arc::default(), Arc::default());
         let stagings = StagingTable::start(Arc::clone(&context), context.outputs.take_stagings());
-        let transfers = Self { context, engine, stagings, progress, relay_status };
+        let space_requests = broadcast::Sender::new(SPACE_REQUEST_CAPACITY);
+        let transfers = Self { context, engine, stagings, space_requests, progress, relay_status };
         spawn_on_event_loop(Engine::new(transfers.clone()).run(engine_events, swarm_events));
         transfers
     }

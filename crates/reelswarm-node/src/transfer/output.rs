@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
+use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest, ShareKind};
 use reelswarm_log::VerifiedEntry;
 use reelswarm_media::compute_media_fingerprint;
 use reelswarm_store::PieceStore;
@@ -13,13 +13,14 @@ use reelswarm_store::{
 
 use super::error::{StepError, run_step};
 use super::session::SessionGuard;
+use super::space::{ListingSource, SpaceRequests};
 use super::staging::StagingClaim;
 use super::{FetchOutcome, Transfers};
 use crate::blocking::run_blocking;
 use crate::catalog::FileInfo;
 use crate::copies::{CopyLease, Outputs};
 use crate::data_directory::ExpectedVolume;
-use crate::error::{ErrorKind, NodeError};
+use crate::error::NodeError;
 
 pub(super) struct LeasedOutput {
     pub copy: Arc<PlaintextCopy>,
@@ -72,7 +73,8 @@ impl Transfers {
         file_key: FileKey,
         path: PathBuf,
         volume: &ExpectedVolume,
-    ) -> Result<LeasedOutput, NodeError> {
+        listing_source: Option<ListingSource<'_>>,
+    ) -> Result<(LeasedOutput, SpaceRequests), NodeError> {
         let (context, file_key, kind) = (self.context.clone(), Arc::new(file_key), info.kind);
         let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
         let mut claim = self.stagings.claim_staging(file_id, &path).await;
@@ -80,17 +82,11 @@ impl Transfers {
         let (outputs, key) = (context.outputs.store().clone(), file_key.clone());
         claim = run_blocking(move || claim.resume_staging(&outputs, &key).map(|()| claim)).await?;
         volume.check_mounted(&path).await?;
-        let reserve_space = || async {
-            let purpose = context.copies.locate_output(path.clone()).await?;
-            context.copies.reserve_space(file_id, info.size_bytes, purpose).await
-        };
-        let lease = match reserve_space().await {
-            Err(error) if error.kind == ErrorKind::NoSpace => {
-                self.stagings.release_idle_space().await;
-                reserve_space().await?
-            }
-            result => result?,
-        };
+        // A staging with its first piece has passed this check, and its written blocks would count twice.
+        if let Some(source) = listing_source.filter(|_| kind == ShareKind::Directory && !claim.has_first_piece()) {
+            Box::pin(self.make_room_for_blocks(file_id, info.size_bytes, &path, source)).await?;
+        }
+        let (lease, space_requests) = self.reserve_output(file_id, info.size_bytes, &path).await?;
         // The reservation may have waited for an eviction.
         volume.check_mounted(&path).await?;
         // The blocking job owns the claim, so a cancellation cannot leave a staging that nobody cleans up.
@@ -98,7 +94,7 @@ impl Transfers {
             let request = OutputRequest { file_id, file_key: &file_key, layout, kind, path: &path };
             let copy = claim.ensure_staging(context.outputs.store(), request)?;
             let _allocation = copy.take_allocation();
-            Ok::<_, NodeError>(LeasedOutput {
+            let output = LeasedOutput {
                 copy,
                 outputs: context.outputs.clone(),
                 store: context.store.clone(),
@@ -107,7 +103,8 @@ impl Transfers {
                 _lease: lease,
                 _allocation,
                 claim,
-            })
+            };
+            Ok::<_, NodeError>((output, space_requests))
         })
         .await
     }

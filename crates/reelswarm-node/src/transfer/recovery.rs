@@ -41,7 +41,7 @@ impl Transfers {
         let (file_id, manifest) = (file.file_id, Some((file.manifest_root, file.sealed_digest)));
         let info = FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest };
         let path_text = output_path.display().to_string();
-        let output = self.stage_output(file_id, &info, file_key, output_path, volume).await?;
+        let (output, _) = self.stage_output(file_id, &info, file_key, output_path, volume, None).await?;
         let (target, copies) = (PieceCopy::Plaintext(output.copy.clone()), self.context.copies.clone());
         let find_missing_piece = || (0..target.layout().piece_count()).find(|&index| !target.has_piece(index));
         let (mut last_error, mut failure_count) = (None, 0);

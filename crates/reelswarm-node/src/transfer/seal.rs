@@ -71,7 +71,9 @@ impl Transfers {
     ) -> Result<(), NodeError> {
         let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
         let (TransferContext { copies, shares, .. }, store) = (&*self.context, self.context.store.clone());
-        let _lease = copies.reserve_space(file_id, layout.size_bytes(), TransferKind::Seal.get_space_purpose()).await?;
+        let reserve_space =
+            || copies.reserve_space(file_id, layout.size_bytes(), TransferKind::Seal.get_space_purpose());
+        let _lease = self.retry_for_space(None, reserve_space).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let target = Target::new(PieceCopy::Sealed(copy.clone()));
         let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use reelswarm_store::{
 use super::error::{StepError, run_step};
 use super::output::LeasedOutput;
 use super::selection_history::{list_partial_histories, verify_histories};
+use super::space::{ListingSource, SpaceRequest, SpaceRequests};
 use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers};
 use crate::blocking::run_blocking;
 use crate::catalog::{FileInfo, FileLookup};
@@ -67,18 +69,26 @@ impl Transfers {
             Some((offsets, record)) => selection.verify_digests(reader.read_range(offsets).await?, &record)?,
             None => ExpectedDigests::Stream(digest),
         };
-        let mut may_restart = true;
+        let (mut may_restart, mut _kept_staging) = (true, None);
         loop {
             let (info, file_key) = self.wait_until_readable(file_id).await?;
             let info = FileInfo { size_bytes: selection.size_bytes(), kind: ShareKind::Directory, ..info };
-            let output = self.stage_output(file_id, &info, file_key, path.clone(), volume).await?;
+            let source = Some(ListingSource::Selection(&selection));
+            let (output, requests) = self.stage_output(file_id, &info, file_key, path.clone(), volume, source).await?;
             let (items, copy, expected) = (selection.clone(), output.copy.clone(), expected.clone());
             let attempt = async {
                 let writer = Arc::new(access_staging(move || SelectionWriter::open(items, copy, expected)).await?);
-                write_selection(&output, &writer, &mut reader).await.map(|()| writer)
+                write_selection(&output, &writer, &mut reader, requests)
+                    .await
+                    .map(|displacement| (writer, displacement))
             };
             match attempt.await {
-                Ok(writer) => {
+                Ok((writer, Some(Displacement { requests, request, missing_offset }))) => {
+                    _kept_staging = Some(self.stagings.keep_staging(file_id, &path));
+                    drop((writer, output, requests, request));
+                    reader.read_range(missing_offset..missing_offset + 1).await?;
+                }
+                Ok((writer, None)) => {
                     if should_write_mhl {
                         verify_histories(selection, &mut reader, output.copy.get_paths()).await?;
                     }
@@ -179,11 +189,18 @@ fn is_file_selected(patterns: &[NamePattern], path: &str) -> bool {
     items.any(|(path, is_directory)| patterns.iter().any(|pattern| pattern.is_item_match(path, is_directory)))
 }
 
+struct Displacement {
+    requests: SpaceRequests,
+    request: SpaceRequest,
+    missing_offset: u64,
+}
+
 async fn write_selection(
     output: &LeasedOutput,
     writer: &Arc<SelectionWriter>,
     reader: &mut RangeReader,
-) -> Result<(), StepError> {
+    mut requests: SpaceRequests,
+) -> Result<Option<Displacement>, StepError> {
     let (layout, handle) = (reader.layout(), writer.clone());
     let [staged_ranges, missing_ranges] = access_staging(move || handle.list_ranges()).await?;
     for offsets in staged_ranges {
@@ -193,15 +210,27 @@ async fn write_selection(
             access_staging(move || handle.reread_chunk(chunk)).await?;
         }
     }
-    let handle = writer.clone();
+    let written_end = Arc::new(AtomicU64::new(0));
+    let find_missing_offset = || {
+        let end = written_end.load(Ordering::Relaxed);
+        missing_ranges.iter().find(|offsets| offsets.end > end).map(|offsets| offsets.start.max(end))
+    };
+    let (handle, progress) = (writer.clone(), written_end.clone());
+    let write_chunk = move |offset, bytes: Bytes| {
+        handle.write_chunk(offset, &bytes).map(|()| progress.store(offset + bytes.len() as u64, Ordering::Relaxed))
+    };
     tokio::select! {
-        result = consume_ranges(reader, missing_ranges, move |offset, bytes| handle.write_chunk(offset, &bytes)) => result?,
+        result = consume_ranges(reader, missing_ranges.clone(), write_chunk) => result?,
+        request = requests.wait_for_displacement(find_missing_offset) => {
+            return Ok(Some(Displacement { requests, request, missing_offset: find_missing_offset().unwrap_or_default() }));
+        }
         error = read_behind_writes(writer) => return Err(error),
     }
+    drop(requests);
     let handle = writer.clone();
     access_staging(move || handle.verify_digests()).await?;
     let handle = writer.clone();
-    output.run_final_pass(move |should_continue| handle.verify_content(should_continue)).await
+    output.run_final_pass(move |should_continue| handle.verify_content(should_continue)).await.map(|()| None)
 }
 
 /// A selection is no target of its session, whose checkpoints therefore do not cover it. Returns only a failure.

@@ -1,6 +1,6 @@
 //! Decides what happens to a staged output whose fetch is not running (invariant I9).
 //!
-//! The staging of a live job stays. Any other is sealed into the cache if that has room, and is then removed.
+//! The staging of a live job or a displaced fetch stays. Any other is sealed into the cache if that has room, and is then removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -85,13 +85,17 @@ struct Entry {
 struct Table {
     entries: BTreeMap<StagingKey, Entry>,
     live_keys: BTreeSet<StagingKey>,
+    /// The number of displaced fetches to each path.
+    displacement_counts: BTreeMap<StagingKey, usize>,
     has_loaded_jobs: bool,
     is_stopping: bool,
 }
 
 impl Table {
     fn is_kept(&self, key: &StagingKey) -> bool {
-        !self.has_loaded_jobs || self.live_keys.contains(key)
+        !self.has_loaded_jobs
+            || self.live_keys.contains(key)
+            || (self.displacement_counts.contains_key(key) && !self.is_stopping)
     }
 
     fn is_being_cleaned(&self, key: &StagingKey, entry: &Entry) -> bool {
@@ -135,6 +139,13 @@ impl StagingTable {
         });
     }
 
+    /// Keeps the staging for `path` while it has no claim, until the result is dropped.
+    pub(super) fn keep_staging(&self, file_id: FileId, path: &Path) -> KeptStaging {
+        let key = build_key(file_id, path);
+        self.table.send_modify(|table| *table.displacement_counts.entry(key.clone()).or_default() += 1);
+        KeptStaging { table: self.table.clone(), key }
+    }
+
     /// No staging is removed before this call, which follows [`Self::set_job_live`] for each stored job.
     pub fn finish_loading_jobs(&self) {
         self.table.send_modify(|table| table.has_loaded_jobs = true);
@@ -156,7 +167,7 @@ impl StagingTable {
         let _ = timeout(FINAL_SEALING_TIMEOUT + CLEANUP_TIMEOUT, self.wait_until(is_settled)).await;
     }
 
-    /// Frees the preallocated space of the jobs that are not running. They reserve it again when they continue.
+    /// Frees the preallocated space of the jobs that are not running, and of displaced fetches. They reserve it again when they continue.
     pub(super) async fn release_idle_space(&self) {
         let slots = {
             let table = self.table.borrow();
@@ -320,6 +331,20 @@ async fn seal_pieces(copies: &Copies, file_id: FileId, source: PieceCopy) -> Res
     run_blocking(move || target.checkpoint()).await.and(result.map_err(NodeError::from))
 }
 
+pub(super) struct KeptStaging {
+    table: watch::Sender<Table>,
+    key: StagingKey,
+}
+
+impl Drop for KeptStaging {
+    fn drop(&mut self) {
+        self.table.send_modify(|table| {
+            table.displacement_counts.entry(self.key.clone()).and_modify(|count| *count -= 1);
+            table.displacement_counts.retain(|_, count| *count > 0);
+        });
+    }
+}
+
 struct ClaimCounter(watch::Sender<usize>);
 
 impl Drop for ClaimCounter {
@@ -340,6 +365,10 @@ impl StagingClaim {
         self.slot.close_copy();
         self.slot.open_copy(outputs, file_key)?;
         if self.slot.copy.is_none() { self.slot.remove_staging(outputs) } else { Ok(()) }
+    }
+
+    pub fn has_first_piece(&self) -> bool {
+        self.slot.copy.as_ref().is_some_and(|copy| PieceCopy::Plaintext(copy.clone()).has_piece(0))
     }
 
     pub fn ensure_staging(

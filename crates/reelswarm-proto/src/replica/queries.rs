@@ -151,6 +151,11 @@ impl Replica {
         self.durability.list_local_copies()
     }
 
+    /// Checks that an output would fit on the store's volume as last measured, and changes nothing.
+    pub fn check_output_space(&self, file_id: FileId, size_bytes: u64, may_evict: bool) -> Result<(), ReplicaError> {
+        self.durability.copies.check_output_space(file_id, size_bytes, may_evict, self.core.now)
+    }
+
     pub fn get_storage_status(&self) -> StorageStatus {
         self.durability.get_storage_status(&self.core.log)
     }

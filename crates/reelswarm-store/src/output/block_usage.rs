@@ -1,5 +1,5 @@
-//! Refuses a tree whose bytes fit on its volume, but whose blocks do not. Its reservation precedes its listing, so the
-//! ledger has admitted only the size of the packed stream.
+//! Refuses a tree whose bytes fit on its volume, but whose blocks do not. Its lease covers only the size of
+//! the packed stream.
 
 use std::io::{self, Write};
 use std::path::Path;
@@ -52,12 +52,7 @@ impl BlockUsage {
         let Some(mut available_bytes) = self.available_bytes else { return Ok(()) };
         let path = staging_directory.parent().unwrap_or(staging_directory);
         let block_bytes = measure_block_bytes(staging_directory).add_context("write to", path)?;
-        let get_allocated_bytes = |entry: &Entry| match entry.kind {
-            EntryKind::File { size_bytes, .. } => size_bytes.next_multiple_of(block_bytes),
-            EntryKind::Directory => block_bytes,
-            EntryKind::Symlink { .. } => 0,
-        };
-        let needed_bytes = entries.iter().map(get_allocated_bytes).sum::<u64>();
+        let needed_bytes = count_tree_bytes(entries, block_bytes);
         let padding_bytes = entries.iter().map(|entry| compute_padding(entry, block_bytes)).sum::<u64>();
         // Under this lock, the later of two trees counts the padding of the earlier one.
         let outputs = self.volume_outputs.get().map(|outputs| outputs.lock());
@@ -84,6 +79,16 @@ impl BlockUsage {
     }
 }
 
+/// Returns the bytes that `entries` occupy in whole blocks.
+pub(crate) fn count_tree_bytes(entries: &[Entry], block_bytes: u64) -> u64 {
+    let get_allocated_bytes = |entry: &Entry| match entry.kind {
+        EntryKind::File { size_bytes, .. } => size_bytes.next_multiple_of(block_bytes),
+        EntryKind::Directory => block_bytes,
+        EntryKind::Symlink { .. } => 0,
+    };
+    entries.iter().map(get_allocated_bytes).sum()
+}
+
 fn compute_padding(entry: &Entry, block_bytes: u64) -> u64 {
     let EntryKind::File { size_bytes, .. } = entry.kind else { return 0 };
     size_bytes.next_multiple_of(block_bytes) - size_bytes
@@ -97,7 +102,7 @@ fn measure_available_bytes(path: &Path) -> io::Result<(u64, u64)> {
 }
 
 /// Measures a file of one byte, because NFS and ZFS report their transfer size as their block size.
-fn measure_block_bytes(directory: &Path) -> io::Result<u64> {
+pub(crate) fn measure_block_bytes(directory: &Path) -> io::Result<u64> {
     let (mut file, _path) = tempfile::NamedTempFile::new_in(directory)?.into_parts();
     file.write_all(&[1])?;
     let block_bytes = reelswarm_sys::get_allocated_bytes(file.metadata()).max(1);

@@ -25,7 +25,7 @@ use reelswarm_crypto::ShareKind;
 use reelswarm_sys::CacheAdvice;
 use rustix::fs::CWD;
 
-pub(crate) use self::block_usage::{BlockUsage, VolumeOutputs};
+pub(crate) use self::block_usage::{BlockUsage, VolumeOutputs, count_tree_bytes, measure_block_bytes};
 use self::cache_window::CacheWindow;
 use self::lazy_file::LazyFile;
 pub(crate) use self::staging::{DEFERRED_NAME, STAGING_PREFIX, StagingDirectory};

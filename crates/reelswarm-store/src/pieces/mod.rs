@@ -313,6 +313,11 @@ impl PieceStore {
         Ok(Some((device_number, usage)))
     }
 
+    /// Returns the size of the blocks of the store's volume. It writes one.
+    pub fn measure_block_bytes(&self) -> Result<u64> {
+        output::measure_block_bytes(self.get_directory()?).add_context("write to", &self.directory)
+    }
+
     /// Counts the output that `open_output` returns among the allocations of the volume of `output_directory`.
     pub(crate) fn allocate_output(
         &self,

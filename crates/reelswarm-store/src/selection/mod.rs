@@ -17,6 +17,7 @@ use crate::digests::hash_directory;
 use crate::error::Result;
 use crate::file_io::open_for_reading;
 use crate::listing::{Entry, HEADER_BYTES, PackedListing, Segment, build_error, decode_header, encode_listing};
+use crate::output::count_tree_bytes;
 use crate::output::{check_tree_names, measure_item};
 
 /// The validated listing of a share.
@@ -36,6 +37,11 @@ impl ShareListing {
     pub fn decode(encoded: Vec<u8>, layout: PieceLayout) -> Result<Self> {
         let listing = PackedListing::decode(encoded)?;
         listing.check_stream_size(layout.size_bytes()).map(|()| Self { listing, layout })
+    }
+
+    /// Returns the bytes that the output occupies in whole blocks.
+    pub fn count_tree_bytes(&self, block_bytes: u64) -> u64 {
+        count_tree_bytes(self.listing.entries(), block_bytes)
     }
 
     /// Returns the user's items below the root, each with the offsets of its content in the share.
@@ -74,6 +80,11 @@ impl Selection {
     /// The length of the selection's own packed stream.
     pub fn size_bytes(&self) -> u64 {
         self.listing.stream_bytes()
+    }
+
+    /// As [`ShareListing::count_tree_bytes`].
+    pub fn count_tree_bytes(&self, block_bytes: u64) -> u64 {
+        count_tree_bytes(self.listing.entries(), block_bytes)
     }
 
     /// Returns each entry of the whole share, with the offsets of its content and whether it is selected.

@@ -45,6 +45,21 @@ impl CopyTable {
         Ok(self.ledger.create_lease(file_id, size_bytes, purpose))
     }
 
+    /// Fails as the reservation of an output on the store's volume would. Without `may_evict`, no cache counts as room.
+    pub fn check_output_space(
+        &self,
+        file_id: FileId,
+        size_bytes: u64,
+        may_evict: bool,
+        now: Duration,
+    ) -> Result<(), ReplicaError> {
+        let list_candidates = || if may_evict { self.list_candidates(Some(file_id), now) } else { Vec::new() };
+        match self.ledger.plan_reservation(size_bytes, false, SpacePurpose::Fetch, list_candidates, now) {
+            Err(ReplicaError::EvictionPending) if may_evict => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
     pub fn release_lease(&mut self, lease: SpaceLease, now: Duration) {
         // A leased copy is never deleted, so this only renews its time of use.
         let copy = self.register_use(lease.file_id, 0, now);
