@@ -6,7 +6,7 @@
 
 **Cause.** A share is wrapped for the members that its device knows. The log cannot tell that member from one who joined after the share, who must get no key.
 
-**State.** `status` on a sharer that was offline names the files and the members, and `reshare` gives the key. The fix below
+**State.** `status` on a sharer that was offline names the files and the members, also after an offline `reshare` or a restart before the catch-up, and `reshare` gives the key. The fix below
 [leaked keys after a pause](paused-sharer-gives-key-to-later-joiner.md) and was undone. That file shows why no fix can keep B14, which outranks M5.
 
 **The undone fix.** It compared durations. When the admission of a member arrives, a device that has shared in this run asks the inviter and four others for how long they have

@@ -2,7 +2,7 @@
 
 **Found by.** A review of the fix of [the omitted member](member-misses-key-of-later-share.md).
 
-**Symptom.** The member gets exit 5 until the sharer runs `reshare`. After the restart, `status` no longer names that member.
+**Symptom.** The member gets exit 5 until the sharer runs `reshare`. `status` names that member after the catch-up, because the local record `offline-files` keeps the files until then.
 
 **Cause.** The ages of shares and admissions come from clocks that start again at a reboot.
 

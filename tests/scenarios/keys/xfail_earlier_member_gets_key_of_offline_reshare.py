@@ -1,4 +1,4 @@
-"""A member who joined before an offline `reshare` never gets the key, and the sharer is not warned.
+"""A member who joined before an offline `reshare` never gets the key.
 
 Steps: ben saves a file, and is cut off. dan joins. ben runs `reshare`, and reconnects without a restart.
 Promise: M5. Expected: dan can fetch the file within 15 s of the convergence. --control runs `reshare` after that.

@@ -9,12 +9,14 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{
     EntryKind, FileState, Invitation, LogChange, MemberId, Payload, ShareRange, ShareRanges, VerifiedEntry,
 };
+use serde::de::DeserializeOwned;
 
 use super::{Core, Replica, ReplicaError};
 use crate::durability::encode_value;
 use crate::sync::SyncState;
 
 const RECORD_KEY: &[u8] = b"omitted-devices";
+const OFFLINE_FILES_KEY: &[u8] = b"offline-files";
 
 /// Lets the other entries of a decision and its `Rekey` arrive first. The random part spreads the devices of one member,
 /// so that usually only one of them signs.
@@ -28,15 +30,16 @@ pub(super) struct WithheldKeys {
     omitted_ranges: OmittedRanges,
     /// Replaces `omitted_ranges` if the outstanding write succeeds.
     written_ranges: Option<OmittedRanges>,
-    /// The files that this device has shared since it was last ready.
-    offline_files: Vec<FileId>,
+    /// The files that this device has shared or reshared since it was last ready. They survive a restart.
+    offline_files: BTreeSet<FileId>,
+    has_changed_offline_files: bool,
     /// For each of those, the members whose admissions arrived in the next catch-up.
     missed_members: BTreeMap<FileId, BTreeSet<MemberId>>,
     grant_time: Option<Duration>,
 }
 
 impl Replica {
-    /// Returns the live files that this run shared while it was out of date, with the members that it did not know then. Those
+    /// Returns the live files that this device shared while it was out of date, with the members that it did not know then. Those
     /// may have joined after the share, so only a reshare gives them the key.
     pub fn list_missed_members(&self) -> Vec<(FileId, &BTreeSet<MemberId>)> {
         let files = self.maintenance.withheld_keys.missed_members.iter().map(|(file_id, members)| (*file_id, members));
@@ -44,17 +47,21 @@ impl Replica {
     }
 }
 
+fn load_record<T: DeserializeOwned + Default>(
+    local_records: &[(Vec<u8>, Vec<u8>)],
+    key: &[u8],
+) -> Result<T, ReplicaError> {
+    let Some((_, value)) = local_records.iter().find(|(other, _)| other == key) else { return Ok(T::default()) };
+    postcard::from_bytes(value).map_err(ReplicaError::InvalidRecord)
+}
+
 impl WithheldKeys {
     pub fn load(local_records: &[(Vec<u8>, Vec<u8>)], now: Duration) -> Result<Self, ReplicaError> {
-        let record = local_records.iter().find(|(key, _)| key == RECORD_KEY);
         Ok(Self {
-            omitted_ranges: record
-                .map(|(_, value)| postcard::from_bytes(value))
-                .transpose()
-                .map_err(ReplicaError::InvalidRecord)?
-                .unwrap_or_default(),
+            omitted_ranges: load_record(local_records, RECORD_KEY)?,
             written_ranges: None,
-            offline_files: Vec::new(),
+            offline_files: load_record(local_records, OFFLINE_FILES_KEY)?,
+            has_changed_offline_files: false,
             missed_members: BTreeMap::new(),
             grant_time: Some(now + GRANT_DELAY.start),
         })
@@ -83,12 +90,27 @@ impl WithheldKeys {
             .then(|| (RECORD_KEY.to_vec(), Some(encode_value(&*self.written_ranges.insert(omitted_ranges)))))
     }
 
+    /// Call it with the `entries` of each command.
+    pub fn record_offline_files(&mut self, entries: &[VerifiedEntry], core: &Core) {
+        let has_wraps = |entry: &&VerifiedEntry| matches!(entry.kind(), EntryKind::Share | EntryKind::Grant);
+        for entry in entries.iter().filter(has_wraps).filter(|_| core.synchronizer.get_state() != SyncState::Ready) {
+            self.offline_files.extend(entry.file_id());
+            self.has_changed_offline_files = true;
+            self.grant_time.get_or_insert(core.now + GRANT_DELAY.start);
+        }
+    }
+
+    pub fn take_offline_files_record(&mut self) -> Option<(Vec<u8>, Option<Vec<u8>>)> {
+        let encode_files = || (!self.offline_files.is_empty()).then(|| encode_value(&self.offline_files));
+        std::mem::take(&mut self.has_changed_offline_files).then(|| (OFFLINE_FILES_KEY.to_vec(), encode_files()))
+    }
+
     pub fn grant_time(&self) -> Option<Duration> {
         self.grant_time
     }
 
     pub fn handle_write_failure(&mut self, now: Duration) {
-        self.written_ranges = None;
+        (self.written_ranges, self.has_changed_offline_files) = (None, true);
         self.grant_time.get_or_insert(now);
     }
 
@@ -100,10 +122,6 @@ impl WithheldKeys {
         for entry in &change.added {
             match (entry.kind(), entry.file_id()) {
                 (EntryKind::Withhold, _) => needs_review |= entry.author() == core.device_id,
-                (EntryKind::Share, Some(file_id)) if is_local && core.synchronizer.get_state() != SyncState::Ready => {
-                    self.offline_files.push(file_id);
-                    needs_review = true;
-                }
                 (EntryKind::Grant, Some(file_id)) if self.missed_members.contains_key(&file_id) => {
                     // A grant with only direct wraps is for entitled devices, and omits the other members.
                     let wraps = entry.decode_payload().and_then(Payload::into_file_wraps);
@@ -132,7 +150,7 @@ impl WithheldKeys {
         if self.grant_time.take_if(|time| core.now >= *time).is_none() {
             return Vec::new();
         }
-        self.offline_files.clear();
+        self.has_changed_offline_files |= !std::mem::take(&mut self.offline_files).is_empty();
         let (author, log) = (core.get_author(), &core.log);
         let mut members_by_ranges = BTreeMap::<&[ShareRange], BTreeSet<_>>::new();
         for (&device_id, ranges) in self.omitted_ranges.iter().filter(|(id, _)| !log.has_valid_removal(**id)) {

@@ -169,7 +169,9 @@ impl Replica {
         if transaction.command.is_some() {
             let withheld_keys = &mut self.maintenance.withheld_keys;
             batch.local_records.extend(withheld_keys.record_omissions(&transaction.authored_entries, &self.core));
+            withheld_keys.record_offline_files(&transaction.authored_entries, &self.core);
         }
+        batch.local_records.extend(self.maintenance.withheld_keys.take_offline_files_record());
         for entry in &transaction.authored_entries {
             transaction.entry_changes.remove(&entry.id());
         }

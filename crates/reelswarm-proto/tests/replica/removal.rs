@@ -210,3 +210,27 @@ fn offline_sharer_reports_the_members_that_it_missed_and_gives_them_no_key_befor
     cluster.run_command(1, Command::Reshare(file_id)).unwrap();
     assert!(cluster.get_replica(1).list_missed_members().is_empty());
 }
+
+#[test]
+fn offline_sharer_reports_the_members_that_a_reshare_missed_also_after_a_restart() {
+    let mut cluster = Cluster::new("abc", 33);
+    let (file_id, _) = cluster.save_file(1);
+    cluster.add_member("a");
+    cluster.wait_until_converged();
+    cluster.nodes[1].partition = 1;
+    cluster.advance_clock(Duration::from_secs(60));
+    cluster.run_command(1, Command::Reshare(file_id)).unwrap();
+    cluster.add_member("a");
+    cluster.start_node(1);
+    cluster.advance_clock(Duration::from_secs(10));
+    cluster.nodes[1].partition = 0;
+    cluster.wait_until_converged();
+    let files = cluster.get_replica(1).list_missed_members();
+    assert_eq!(Vec::from_iter(files.iter().map(|(id, members)| (*id, members.len()))), [(file_id, 1)]);
+    // A member who joins after that catch-up is an ordinary later joiner.
+    cluster.advance_clock(Duration::from_secs(10));
+    cluster.start_node(1);
+    cluster.add_member("a");
+    cluster.wait_until_converged();
+    assert!(cluster.get_replica(1).list_missed_members().is_empty());
+}
