@@ -3,7 +3,7 @@
 from playwright.sync_api import Page, expect
 
 from .group import Group, Node, wait_until
-from .test_web_page import click_button, open_page, press_keys
+from .test_web_page import click_button, get_file_rows, open_page, press_keys
 
 
 def add_device(group: Group, inviter: Node, name: str) -> Node:
@@ -120,3 +120,86 @@ def test_rejection_shows_the_changes_of_admitted_devices_and_reports_its_effect(
     click_button(page, "Reject")
     expect(page.locator("#notifications")).to_contain_text("“Shared second.mov” was already decided")
     assert alice.list_file_names() == ["second.mov"]
+
+
+def stop_nodes(*nodes: Node) -> None:
+    for node in nodes:
+        node.process.terminate()
+        node.process.wait()
+
+
+def test_rejection_stops_at_a_share_that_arrived_while_its_dialog_was_open(group: Group, page: Page) -> None:
+    alice, bob, carol, dan = (group.start_node(name) for name in ("alice", "bob", "carol", "dan"))
+    stop_nodes(alice)
+    group.share_file(bob, "first.mov")
+    wait_until(lambda: carol.list_file_names() == dan.list_file_names() == ["first.mov"])
+    stop_nodes(carol)
+    group.share_file(bob, "second.mov")
+    wait_until(lambda: len(dan.list_file_names()) == 2)
+    stop_nodes(bob, dan)
+    alice.start_daemon()
+    wait_until(alice.get_state)
+    alice.run_json("remove", "bob", "--force")
+    carol.start_daemon()
+    wait_until(lambda: alice.is_ready() and alice.run_json("status")["unconfirmed_file_count"] == 1)
+
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page, "Reject…")
+    expect(page.get_by_role("dialog")).to_contain_text("Shared first.mov")
+    dan.start_daemon()
+    wait_until(lambda: len(alice.list_file_names()) == 2)
+    click_button(page, "Reject")
+    expect(page.get_by_role("alert")).to_contain_text("Nothing was rejected yet")
+    expect(page.get_by_role("dialog")).to_contain_text("Shared second.mov. If you reject")
+    assert len(alice.list_file_names()) == 2
+    click_button(page, "Reject")
+    expect(page.get_by_role("region", name="Voided shares")).to_contain_text("a removed device of bob (former)")
+    assert alice.list_file_names() == []
+
+
+def test_confirmation_says_that_only_the_removed_device_has_the_share(group: Group, page: Page) -> None:
+    alice, bob, carol = (group.start_node(name) for name in ("alice", "bob", "carol"))
+    (group.directory / "incoming").mkdir()
+    alice.run_json("subscribe", str(group.directory / "incoming"), "--sharer", "bob", "--tag", "other")
+    carol.run_json("drain")
+    stop_nodes(alice)
+    group.share_file(bob, "cut.mov")
+    wait_until(lambda: carol.list_file_names() == ["cut.mov"])
+    stop_nodes(bob, carol)
+    alice.start_daemon()
+    wait_until(alice.get_state)
+    alice.run_json("remove", "bob", "--force")
+    carol.start_daemon()
+    wait_until(lambda: alice.is_ready() and alice.run_json("status")["unconfirmed_file_count"] == 1)
+
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page, "Confirm…")
+    expect(page.get_by_role("dialog")).to_contain_text("No current device has a copy")
+    click_button(page, "Confirm")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    press_keys(page, "3")
+    expect(page.get_by_role("group", name="from bob (former)")).to_be_visible()
+    press_keys(page, "1")
+    row = get_file_rows(page).filter(has_text="cut.mov")
+    expect(row).not_to_contain_text("Unconfirmed")
+    row.click()
+    click_button(page.get_by_role("complementary"), "Fetch…")
+    expect(page.get_by_role("dialog")).to_contain_text("bob (former)")
+
+
+def test_removal_says_that_the_other_holders_are_off(group: Group, page: Page) -> None:
+    alice, bob, carol = (group.start_node(name) for name in ("alice", "bob", "carol"))
+    alice.run_json("drain")
+    group.share_file(bob, "cut.mov")
+    wait_until(lambda: alice.list_file_names() == ["cut.mov"])
+    wait_until(lambda: alice.run_json("status", "cut.mov")["copies_by_site"] == {"london": 2})
+    stop_nodes(carol)
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page.get_by_role("group", name="bob"), "Remove…")
+    dialog = page.get_by_role("dialog")
+    expect(dialog).to_contain_text("No other device confirms a copy of 1 file now: “cut.mov”")
+    expect(dialog).to_contain_text("on devices of carol")
+    expect(dialog).not_to_contain_text("The group keeps")

@@ -290,7 +290,7 @@ def test_unconfirmed_share_is_marked_and_fetchable_only_after_its_confirmation(g
     expect(fetch_button).to_be_disabled()
     press_keys(page, "4")
     card = page.get_by_role("region", name="Changes by removed devices")
-    expect(card).to_contain_text("Shared cut.mov. If you confirm, it can be fetched. If you reject, it disappears")
+    expect(card).to_contain_text("Shared cut.mov. If you confirm, it becomes an ordinary file. If you reject")
     click_button(page, "Confirm…")
     expect(page.get_by_role("dialog")).to_contain_text("Shared cut.mov")
     click_button(page.get_by_role("dialog"), "Confirm")

@@ -4,13 +4,15 @@
 
 use std::time::Duration;
 
+use reelswarm_crypto::DeviceId;
 pub use reelswarm_crypto::{Digest, FileId};
+use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{Invitee, UnusedInvitation};
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
-use crate::catalog::{FileSummary, MemberSummary, NamedDevice, SeederSummary, VersionSummary};
+use crate::catalog::{FileSummary, MemberSummary, NamedDevice, SeederSummary, SharerCount, VersionSummary};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
@@ -189,6 +191,9 @@ pub struct SelectedFiles {
     /// Why files that pass the filters were left out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+    /// The files of other members that pass the filters. Only their sharers can select them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_files: Vec<SharerCount>,
 }
 
 /// Returns once the verified file is at `path`. Disconnecting cancels the fetch.
@@ -350,6 +355,15 @@ pub struct RemoveMember {
 /// Asks what the removal would include, and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PreviewRemoval(pub RemoveMember);
+
+/// Asks the other holders of the files that `devices` and the devices of `member` hold or have shared.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListUnansweredFiles {
+    pub member: Option<MemberId>,
+    #[serde(default)]
+    pub devices: Vec<DeviceId>,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -29,7 +29,7 @@ use crate::copies::{DrainStatus, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::EventPage;
 use crate::jobs::Job;
-use crate::removal::{DecisionOutcome, RemovalPlan};
+use crate::removal::{DecisionOutcome, RemovalPlan, UnansweredFile};
 use crate::replica::Freshness;
 use crate::sharing::{AtRiskFile, ShareStatus};
 
@@ -132,6 +132,7 @@ define_routes! {
     POST "/v1/invitations/revoke" RevokeInvitation => UnusedInvitation,     membership::revoke_invitation, Local;
     POST "/v1/remove"        RemoveMember     => Change<RemovalPlan>,       membership::remove_member, BestEffort;
     POST "/v1/remove/preview" PreviewRemoval  => RemovalPlan,               membership::preview_removal, BestEffort;
+    POST "/v1/unanswered-files"     ListUnansweredFiles => FileList<UnansweredFile>, membership::list_unanswered_files, Local;
     GET  "/v1/unconfirmed"   ListUnconfirmed  => EffectList,                membership::list_unconfirmed;
     POST "/v1/confirm"       ConfirmEntries   => Change<DecisionOutcome>,   membership::confirm_entries, BestEffort;
     POST "/v1/reject"        RejectEntries    => Change<DecisionOutcome>,   membership::reject_entries, BestEffort;

@@ -21,7 +21,7 @@ use tokio::sync::OwnedMutexGuard;
 
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::blocking::run_blocking;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, SharerCount};
 use crate::config::{Subscription, Watch};
 use crate::copies::{Copies, Outputs};
 use crate::data_directory::DataDirectory;
@@ -56,17 +56,11 @@ pub struct RuleDetails {
     pub waiting_reason: Option<String>,
     /// The member to whom the `sharer` of a subscription is bound.
     pub sharer_id: Option<MemberId>,
-    pub missing_keys: Vec<MissingKeys>,
+    pub is_sharer_removed: bool,
+    /// The matching files that a subscription cannot fetch until their sharers run `reshare`.
+    pub missing_keys: Vec<SharerCount>,
     /// The matching files that a subscription does not fetch until an admin confirms them.
     pub unconfirmed_file_count: usize,
-}
-
-/// The matching files of one sharer that a subscription cannot fetch until that member runs `reshare`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MissingKeys {
-    pub member: String,
-    pub member_id: MemberId,
-    pub file_count: usize,
 }
 
 /// The parts of the daemon that rules use.

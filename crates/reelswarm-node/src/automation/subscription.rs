@@ -15,8 +15,9 @@ use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
 use super::table::{Rule, RuleContext};
-use super::{Environment, MissingKeys, RuleDetails};
+use super::{Environment, RuleDetails};
 use crate::blocking::run_blocking;
+use crate::catalog::{SharerCount, count_by_sharer};
 use crate::config::Subscription;
 use crate::data_directory::{describe_io_error, encode_json_record};
 use crate::error::{ErrorKind, NodeError};
@@ -269,8 +270,6 @@ impl Subscriber<'_> {
     }
 
     fn report_status(&self) {
-        let mut file_counts = BTreeMap::<MemberId, usize>::new();
-        self.keyless_files.values().for_each(|member_id| *file_counts.entry(*member_id).or_default() += 1);
         let sharer_id = self.state.sharer_id;
         let (error, missing_keys) = self.context.environment.replica.read_log(|log| {
             let get_name = |member_id| log.get_member_name(member_id).unwrap_or_default().to_owned();
@@ -279,17 +278,13 @@ impl Subscriber<'_> {
             let error = sharer_id.filter(|member_id| !is_current(*member_id)).map(|member_id| {
                 format!("the sharer {:?} was removed from the group; remove this subscription", get_name(member_id))
             });
-            let missing_keys = Vec::from_iter(file_counts.into_iter().map(|(member_id, file_count)| MissingKeys {
-                member: get_name(member_id),
-                member_id,
-                file_count,
-            }));
-            (error, missing_keys)
+            (error, count_by_sharer(log, self.keyless_files.values().copied()))
         });
         let unconfirmed_file_count = self.unconfirmed_ids.len();
         let reasons = [describe_missing_keys(&missing_keys), describe_unconfirmed_files(unconfirmed_file_count)];
         self.context.set_details(RuleDetails {
             is_paused: false,
+            is_sharer_removed: error.is_some(),
             waiting_reason: reasons.into_iter().flatten().reduce(|first, second| format!("{first}; {second}")),
             unconfirmed_file_count,
             sharer_id,
@@ -342,6 +337,8 @@ impl Subscriber<'_> {
         if files.is_empty() {
             return Ok(());
         }
+        // Queueing the files can take minutes, wait for a volume, or fail.
+        self.report_status();
         let (mount_point, volume) = self.context.wait_for_volume().await;
         // Of several shares with one name, the oldest gets that name, as if each had arrived at once.
         files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
@@ -487,7 +484,7 @@ fn describe_unconfirmed_files(file_count: usize) -> Option<String> {
     Some(format!("{subject} for an admin to decide about unconfirmed entries of a removed device"))
 }
 
-fn describe_missing_keys(missing_keys: &[MissingKeys]) -> Option<String> {
+fn describe_missing_keys(missing_keys: &[SharerCount]) -> Option<String> {
     let subject = describe_waiting_files(missing_keys.iter().map(|keys| keys.file_count).sum())?;
     let mut sharers = missing_keys.iter().map(|keys| format!("{} from {:?}", keys.file_count, keys.member));
     let mut descriptions = Vec::from_iter(sharers.by_ref().take(MAX_REPORTED_SHARER_COUNT));

@@ -8,6 +8,7 @@ mod listing;
 mod member_names;
 mod membership;
 mod selector;
+mod sharer_counts;
 mod views;
 
 pub use self::device_names::{NamedDevice, name_devices};
@@ -18,6 +19,8 @@ pub use self::files::{FileInfo, FileLookup};
 pub use self::listing::{FileAttributes, FileSelection};
 pub(crate) use self::member_names::{check_new_name, count_named_members, select_member};
 pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
+pub use self::sharer_counts::SharerCount;
+pub(crate) use self::sharer_counts::count_by_sharer;
 pub use self::views::{FileSummary, MemberSummary, SeederSummary, VersionSummary};
 use crate::replica::ReplicaHandle;
 

@@ -20,6 +20,8 @@ pub(crate) use self::erasure::ErasureChecker;
 pub use self::erasure::RemovedDevice;
 pub(crate) use self::inventory::Inventories;
 pub use self::kept_changes::{ChangeSelector, restore_file};
+pub use self::losses::UnansweredFile;
+pub(crate) use self::losses::list_unanswered_files;
 pub use self::plan::{KeptDevices, RemovalPlan, TargetSelector, execute_removal, plan_removal};
 pub(crate) use self::rescue::{RescueReceiver, RescueUploader, run_rescue_receiver};
 pub use self::unconfirmed::{

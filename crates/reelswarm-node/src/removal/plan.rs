@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileChange, Log, MemberId, RemovalTarget};
 use reelswarm_proto::replica::Command;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use super::kept_changes::{ChangeSelector, KeptChange, list_expired_retractions, 
 use super::losses::{LostFile, list_lost_files};
 use super::unconfirmed::{EffectSummary, summarize_changes};
 use crate::admission::list_root_key_warnings;
-use crate::catalog::{CandidateKind, select_candidate, select_member};
+use crate::catalog::{CandidateKind, SharerCount, count_by_sharer, select_candidate, select_member};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::ReplicaHandle;
 use crate::text::abbreviate_id;
@@ -49,6 +49,8 @@ pub struct RemovalPlan {
     /// The files whose last listed copy or key holder is removed. Only a preview has them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_files: Vec<LostFile>,
+    /// The listed files of a member who has no device left. Nobody can retract or reshare them.
+    pub unretractable_files: Vec<SharerCount>,
     pub warnings: Vec<String>,
     /// Present if the removal also rejects its targets.
     #[serde(skip)]
@@ -116,7 +118,31 @@ pub async fn plan_removal(
         Err(error) => plan.warnings.push(format!("cannot read the audit record: {error}")),
     }
     let undone_effects = summarize_changes(&removals.replica, &changes);
+    plan.unretractable_files = count_unretractable_files(&removals.replica, &plan.device_ids, &changes).await;
     Ok(RemovalPlan { undone_effects, undone_changes: (!undone.is_empty()).then_some(changes), ..plan })
+}
+
+async fn count_unretractable_files(
+    replica: &ReplicaHandle,
+    removed_ids: &BTreeSet<DeviceId>,
+    undone: &[KeptChange],
+) -> Vec<SharerCount> {
+    let voided_ids =
+        BTreeSet::from_iter(undone.iter().filter(|kept| !kept.change.is_retraction).map(|kept| kept.change.file_id));
+    let file_ids = replica.read_log(|log| {
+        let member_ids = BTreeSet::from_iter(removed_ids.iter().filter_map(|&id| log.get_member_id(id)));
+        let devices = member_ids.into_iter().map(|id| log.list_covered_devices(RemovalTarget::Member(id)));
+        let ended_devices = devices.filter(|ids| ids.difference(removed_ids).all(|&id| !log.is_current(id)));
+        Vec::from_iter(
+            ended_devices.flatten().flat_map(|id| log.list_device_files(id)).filter(|id| !voided_ids.contains(id)),
+        )
+    });
+    let mut sharer_ids = Vec::new();
+    let add_sharer = |log: &Log, id: FileId| {
+        sharer_ids.extend(log.get_member_id(id.device()).filter(|_| log.get_file_state(id).is_listed()));
+    };
+    replica.visit_with_log(&file_ids, add_sharer).await;
+    replica.read_log(|log| count_by_sharer(log, sharer_ids))
 }
 
 fn select_devices(
@@ -161,6 +187,7 @@ fn select_devices(
             ended_member: ended_member.map(|device| device.member_name.to_owned()),
             undone_effects: Vec::new(),
             lost_files: Vec::new(),
+            unretractable_files: Vec::new(),
             undone_changes: None,
             expired_retractions: BTreeSet::new(),
             admitted_devices: admitted_ids.iter().map(describe_device).collect(),

@@ -53,5 +53,5 @@ export function createCloseSignal(dialog) {
 }
 
 export function openConfirmation({ explanation, fields = [], ...options }) {
-  openDialog({ content: [createHint(explanation), ...fields], isDestructive: true, ...options });
+  return openDialog({ content: [createHint(explanation), ...fields], isDestructive: true, ...options });
 }

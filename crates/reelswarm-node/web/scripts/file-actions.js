@@ -3,8 +3,8 @@
 import { getJson, postJson } from "./api.js";
 import { formatMessage } from "./daemon-messages.js";
 import { openConfirmation, openDialog } from "./dialog.js";
-import { createElement, replaceControlCharacters } from "./dom.js";
-import { formatBaseName, formatId, formatSize, formatTime } from "./format.js";
+import { createElement, patchChildren, replaceControlCharacters } from "./dom.js";
+import { formatBaseName, formatId, formatSharer, formatSize, formatTime } from "./format.js";
 import { showChange, showError, showNotification } from "./notifications.js";
 import { createFileNameInput, createPathPicker, joinPath } from "./path-picker.js";
 import { followTransfer, invalidateIndex, state, trackShare, untrackShare, waitForCatchUp } from "./state.js";
@@ -132,7 +132,16 @@ export function openFetchDialog(file, include = []) {
     followTransfer();
   }
 
-  const hint = createHint(`${describeFile(file)}. It appears once it is verified, and never overwrites a file.`);
+  const describeFetch = (sharer) =>
+    `${describeFile({ ...file, sharer })}. It appears once it is verified, and never overwrites a file.`;
+  const hint = createHint(describeFetch(file.sharer));
+  getJson("page/file-access", { file_id: file.file_id }).then(
+    ({ is_sharer_removed }) =>
+      file.sharer &&
+      patchChildren(hint, createElement("span", {}, describeFetch(formatSharer(file.sharer, is_sharer_removed)))),
+    // The submission reports a stopped daemon.
+    () => {},
+  );
   const manifestField = createElement("label.inline", {}, manifestInput, "Also write an ASC MHL manifest");
   const content = [hint, picker.element, createField("Save as", nameInput), manifestField];
   openDialog({

@@ -54,3 +54,8 @@ export function foldText(text) {
 export function capitalizeText(text) {
   return text.charAt(0).toUpperCase() + text.slice(1);
 }
+
+/** A current member can have the name of a former one. */
+export function formatSharer(name, isRemoved) {
+  return isRemoved ? `${name} (former)` : name;
+}

@@ -9,7 +9,7 @@ use super::CommandResult;
 use crate::arguments::OwnFileArguments;
 use crate::output::print_warnings;
 use crate::output::table::render_table;
-use crate::output::text::format_count;
+use crate::output::text::{format_count, format_sharer_counts};
 use crate::session::{Session, confirm_action};
 
 impl From<OwnFileArguments> for OwnFileSelector {
@@ -23,11 +23,11 @@ pub async fn retract_files(session: &Session, arguments: OwnFileArguments, is_co
     if !is_dry_run && !is_confirmed && io::stdin().is_terminal() {
         let preview =
             session.client.send_request(RetractFiles(OwnFileSelector { is_dry_run: true, ..selector })).await?;
-        let SelectedFiles { file_ids, warnings, .. } = &preview.result;
+        let file_ids = &preview.result.file_ids;
         if file_ids.is_empty() {
             return print_selection(session, &preview, true, "Retracted");
         }
-        print_warnings(warnings);
+        print_omissions(&preview.result);
         eprintln!("{}", render_selection(&preview.result));
         confirm_action(
             &format!("Permanently retract {} for every member?", format_count(file_ids.len(), "file")),
@@ -51,7 +51,7 @@ pub async fn reshare_files(session: &Session, arguments: OwnFileArguments) -> Co
 }
 
 fn print_selection(session: &Session, change: &Change<SelectedFiles>, is_dry_run: bool, verb: &str) -> CommandResult {
-    print_warnings(&change.result.warnings);
+    print_omissions(&change.result);
     if is_dry_run {
         return session.format.print_result(&change.result, render_selection);
     }
@@ -59,6 +59,14 @@ fn print_selection(session: &Session, change: &Change<SelectedFiles>, is_dry_run
         [file_id] => format!("{verb} {}.", abbreviate_id(file_id)),
         file_ids => format!("{verb} {}.", format_count(file_ids.len(), "file")),
     })
+}
+
+fn print_omissions(selection: &SelectedFiles) {
+    print_warnings(&selection.warnings);
+    if !selection.other_files.is_empty() {
+        let counts = format_sharer_counts(&selection.other_files);
+        print_warnings(&[format!("only a file's sharer can change it, so these matches are left out: {counts}")]);
+    }
 }
 
 fn render_selection(selection: &SelectedFiles) -> String {

@@ -11,8 +11,9 @@ use reelswarm_node::text::abbreviate_id;
 
 use super::CommandResult;
 use crate::arguments::{RemoveArguments, TargetArguments, UndoArguments};
-use crate::output::print_diagnostic;
+use crate::output::print_warnings;
 use crate::output::table::render_table;
+use crate::output::text::format_sharer_counts;
 use crate::session::{Session, confirm_action};
 
 fn describe_target(target: &TargetArguments) -> String {
@@ -40,6 +41,7 @@ pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> Com
         let shown_plan = load_plan().await?;
         let consequences = render_plan(&shown_plan);
         eprintln!("Nobody can retract or reshare the files of a member that has no device left.{consequences}");
+        warn_of_unretractable_files(&shown_plan);
         confirm_action(&format!("Permanently remove {description} from the group?"), yes)?;
         // The target can admit a device while the prompt waits.
         let list_ids = |plan: RemovalPlan| Vec::from_iter(plan.admitted_devices.iter().map(|device| device.device_id));
@@ -51,11 +53,15 @@ pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> Com
     }
     let reply = session.client.send_request(request).await?;
     print_warnings(&reply.result.warnings);
+    warn_of_unretractable_files(&reply.result);
     session.print_change(&reply, |reply| format!("Removed {description}.{}", render_plan(reply)))
 }
 
-fn print_warnings(warnings: &[String]) {
-    warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
+fn warn_of_unretractable_files(plan: &RemovalPlan) {
+    if !plan.unretractable_files.is_empty() {
+        let counts = format_sharer_counts(&plan.unretractable_files);
+        print_warnings(&[format!("after this removal, nobody can retract or reshare {counts}")]);
+    }
 }
 
 fn render_plan(plan: &RemovalPlan) -> String {

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use indicatif::HumanDuration;
+use reelswarm_node::catalog::SharerCount;
 use reelswarm_node::text::is_unsafe_character;
 
 /// The end of the year 9999, beyond which RFC 3339 has no representation.
@@ -59,6 +60,13 @@ pub fn format_duration(seconds: u64) -> String {
 pub fn format_timestamp(unix_seconds: u64) -> String {
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.min(MAX_TIMESTAMP_SECONDS));
     humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// Returns a text such as `2 files of "ana", 1 file of "ben"`.
+pub fn format_sharer_counts(counts: &[SharerCount]) -> String {
+    let format_sharer =
+        |count: &SharerCount| format!("{} of {:?}", format_count(count.file_count, "file"), count.member);
+    Vec::from_iter(counts.iter().map(format_sharer)).join(", ")
 }
 
 #[cfg(test)]

@@ -20,6 +20,9 @@ fn filters_select_only_own_files_and_one_refused_file_changes_nothing() {
         assert_eq!(ana.run_json(&[command, "--tag", "show", "--older-than", "1h"])["file_ids"], json!([]));
         assert_eq!(ana.run_json(&[command, "--older-than", "0", "--dry-run"])["file_ids"], json!(file_ids[..4]));
     }
+    let output = ben.run_command(&["retract", "--tag", "other"]);
+    assert!(output.stderr.contains("left out: 2 files of \"ana\""), "{output:?}");
+    assert_eq!(output.expect_json()["other_files"][0]["file_count"], 2);
     assert_eq!(ana.run_json(&["retract", "--tag", "Show"])["file_ids"], json!(file_ids[..2]));
     assert_eq!(ana.run_json(&["retract", "c", &file_ids[2]])["file_ids"], json!([file_ids[2]]));
     assert_eq!(ana.run_json(&["retract", "d"])["file_id"], file_ids[3]);
@@ -34,7 +37,9 @@ fn reshare_of_several_batches_reaches_a_new_member_and_a_removed_sharer_is_named
     let file_ids = [(); 35].map(|()| ana.publish_file(&["cut", "--tag", "show"]));
     let orphaned_id = ben.publish_file(&["cut"]);
     ana.wait_until_listed(&orphaned_id);
-    ana.run_json(&["remove", "ben", "--force"]);
+    let output = ana.run_command(&["remove", "ben", "--force"]);
+    assert!(output.stderr.contains("nobody can retract or reshare 1 file of \"ben\""), "{output:?}");
+    assert_eq!(collect_field(&output.expect_json()["unretractable_files"], "member"), ["ben"]);
     let carl = workspace.add_node("carl", &ana, &["carl"]);
     carl.fetch_file(&orphaned_id, "output").expect_failure(5, "its sharer \"ben\" was removed");
     ana.run_json(&["reshare", "--tag", "show", "--dry-run"]);

@@ -283,7 +283,12 @@ fn subscription_counts_the_files_that_wait_for_each_key() {
     ana.run_json(&["retract", &file_ids[1]]);
     let reply = wait_for_reason("1 file waits for a key");
     assert_eq!(collect_field(&reply["rules"][0]["missing_keys"], "member"), ["ben"]);
+    // The count falls although the file cannot be queued yet, as during the queueing of a large reshare.
+    wait_for_completed_jobs(&cleo, 1);
+    fs::rename(workspace.get_path("incoming"), workspace.get_path("moved")).unwrap();
     ben.run_json(&["reshare", &file_ids[2]]);
+    cleo.wait_for_json(&["subscriptions"], |reply| reply["rules"][0]["missing_keys"] == serde_json::json!([]));
+    fs::rename(workspace.get_path("moved"), workspace.get_path("incoming")).unwrap();
     wait_for_completed_jobs(&cleo, 2);
     cleo.wait_for_json(&["subscriptions"], |reply| reply["rules"][0]["waiting_reason"].is_null());
 }

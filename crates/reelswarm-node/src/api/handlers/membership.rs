@@ -1,5 +1,6 @@
 //! Members, invitations, removals and the shares that a removal voided.
 
+use reelswarm_log::RemovalTarget;
 use reelswarm_proto::version::STABLE_WIRE_VERSION;
 
 use super::fleet::{describe_incompatible_devices, report_removal};
@@ -7,14 +8,14 @@ use crate::admission::{DEFAULT_INVITATION_LIFETIME, Invitation, UnusedInvitation
 use crate::api::Services;
 use crate::api::messages::{
     Change, ConfirmEntries, CreateInvitation, EffectList, FileList, FileReference, InvitationList, ListInvitations,
-    ListMembers, ListUnconfirmed, ListVoidedFiles, MemberList, PreviewRemoval, RejectEntries, RemoveMember,
-    RestoreFile, RevokeInvitation, Seconds,
+    ListMembers, ListUnansweredFiles, ListUnconfirmed, ListVoidedFiles, MemberList, PreviewRemoval, RejectEntries,
+    RemoveMember, RestoreFile, RevokeInvitation, Seconds,
 };
 use crate::catalog::FileSummary;
 use crate::error::{ErrorKind, NodeError};
 use crate::removal::{
-    ChangeSelector, DecisionOutcome, DecisionRequest, KeptDevices, RemovalPlan, TargetSelector, execute_removal,
-    plan_removal, review_effects,
+    ChangeSelector, DecisionOutcome, DecisionRequest, KeptDevices, RemovalPlan, TargetSelector, UnansweredFile,
+    execute_removal, plan_removal, review_effects,
 };
 use crate::{admission, removal};
 
@@ -44,6 +45,16 @@ pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Re
         (!devices.is_empty()).then(|| describe_incompatible_devices(devices.iter().map(|other| &other.device)));
     plan.warnings.extend(warning);
     Ok(plan)
+}
+
+pub async fn list_unanswered_files(
+    services: &Services,
+    request: ListUnansweredFiles,
+) -> Result<FileList<UnansweredFile>, NodeError> {
+    let list_devices =
+        |member_id| services.replica.read_log(|log| log.list_covered_devices(RemovalTarget::Member(member_id)));
+    let device_ids = request.member.into_iter().flat_map(list_devices).chain(request.devices).collect();
+    Ok(FileList { files: removal::list_unanswered_files(&services.removals, &device_ids).await })
 }
 
 async fn build_removal_plan(services: &Services, request: &RemoveMember) -> Result<RemovalPlan, NodeError> {

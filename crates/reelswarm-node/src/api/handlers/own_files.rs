@@ -9,8 +9,7 @@ use reelswarm_proto::replica::{Replica, ReplicaError};
 use super::queries::list_files;
 use crate::api::context::RequestContext;
 use crate::api::messages::{Change, ListFiles, OwnFileSelector, ReshareFiles, RetractFiles, SelectedFiles};
-use crate::api::status::build_status;
-use crate::catalog::explain_error;
+use crate::catalog::{count_by_sharer, explain_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::Freshness;
 use crate::wall_clock::get_unix_seconds;
@@ -49,11 +48,17 @@ async fn select_files(
         return Err(NodeError::new(ErrorKind::Usage, message));
     }
     let mut file_ids = if has_filter { list_matching_files(services, selector).await? } else { Vec::new() };
+    let other_files = services.replica.read_log(|log| {
+        let own_id = log.get_member_id(services.replica.device_id());
+        let other_ids = file_ids.extract_if(.., |file_id| log.get_member_id(file_id.device()) != own_id);
+        count_by_sharer(log, other_ids.filter_map(|file_id| log.get_member_id(file_id.device())))
+    });
     for file in selector.file.iter().chain(&selector.files) {
         file_ids.push(services.resolve_file(file).await?);
     }
     let file_id = file_ids.first().copied().filter(|_| !has_filter && file_ids.len() == 1);
-    let (mut selection, mut distinct_ids) = (SelectedFiles { file_id, ..SelectedFiles::default() }, HashSet::new());
+    let (mut selection, mut distinct_ids) =
+        (SelectedFiles { file_id, other_files, ..SelectedFiles::default() }, HashSet::new());
     file_ids.retain(|&file_id| distinct_ids.insert(file_id));
     for file_id in file_ids {
         let mut result = catalog.replica().read_replica(|replica| check_file(replica, file_id));
@@ -82,7 +87,6 @@ async fn list_matching_files(services: &RequestContext, selector: &OwnFileSelect
         services.replica.require_freshness(Freshness::Reconciled, None).await?;
     }
     let request = ListFiles {
-        sharer: Some(build_status(services).member_id),
         tag: selector.tag.clone(),
         max_shared_at: selector.older_than_seconds.map(|age| get_unix_seconds().saturating_sub(age.0.as_secs())),
         ..ListFiles::default()

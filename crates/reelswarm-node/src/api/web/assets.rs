@@ -31,6 +31,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/state.js",
     "/scripts/status.js",
     "/scripts/throughput-plot.js",
+    "/scripts/views/copy-check.js",
     "/scripts/views/file-access.js",
     "/scripts/views/file-details.js",
     "/scripts/views/file-versions.js",

@@ -3,7 +3,7 @@
 import { coalesceCalls, getJson, ignoreUnknownFile } from "../api.js";
 import { createElement, patchChildren } from "../dom.js";
 import { openShareDialog, parseTags } from "../file-actions.js";
-import { formatCount, formatSize, formatTime } from "../format.js";
+import { formatCount, formatSharer, formatSize, formatTime } from "../format.js";
 import { createIcon } from "../icons.js";
 import { showNotification } from "../notifications.js";
 import { state } from "../state.js";
@@ -193,7 +193,7 @@ function renderFile(file) {
       createElement("span.file-tags", {}, createTags(file.tags)),
     ),
     createElement("span", {}, formatSize(file.size_bytes)),
-    createElement("span.muted.truncated", {}, access?.is_sharer_removed ? `${file.sharer} (former)` : file.sharer),
+    createElement("span.muted.truncated", {}, formatSharer(file.sharer, access?.is_sharer_removed)),
     createElement("span.muted.truncated", {}, formatTime(file.shared_at)),
   ];
 }

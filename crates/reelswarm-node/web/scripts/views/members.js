@@ -3,7 +3,7 @@
 import { coalesceCalls, getJson, postJson } from "../api.js";
 import { openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
-import { foldText, formatCount, formatId, formatSize, formatTime } from "../format.js";
+import { foldText, formatCount, formatId, formatSharer, formatSize, formatTime } from "../format.js";
 import { showChange } from "../notifications.js";
 import { invalidateIndex, state } from "../state.js";
 import {
@@ -19,7 +19,9 @@ import {
   createSelect,
   createTags,
   createViewHeader,
+  MAX_CARD_ROW_COUNT,
 } from "../widgets.js";
+import { createAccessCache } from "./file-access.js";
 import { openRemoval } from "./removal.js";
 import { countEffects, renderUnconfirmedCard } from "./unconfirmed.js";
 
@@ -45,12 +47,14 @@ const inviteButton = createButton("Invite member…", openMemberInvitation, {
 let members = [];
 let voidedFiles = [];
 let loadedIndexVersion = 0;
+const { loadAccess, getAccess } = createAccessCache(() => voidedFiles.slice(0, MAX_CARD_ROW_COUNT), renderMembers);
 
 const refreshView = coalesceCalls(async () => {
   if (loadedIndexVersion !== state.indexVersion) {
     loadedIndexVersion = state.indexVersion;
     inviteButton.hidden = !state.status.is_admin;
     [{ members }, { files: voidedFiles }] = await Promise.all([getJson("members"), getJson("voided")]);
+    loadAccess();
   }
   renderMembers();
 });
@@ -67,7 +71,10 @@ function renderMembers() {
   );
 }
 
-function renderVoidedFile({ file_id, name, sharer, size_bytes }) {
+function renderVoidedFile(file) {
+  const { file_id, name, size_bytes } = file;
+  const sharer = formatSharer(file.sharer, getAccess(file)?.is_sharer_removed);
+
   function openRestoreDialog() {
     const rootKeyInput = createRootKeyInput();
     openDialog({

@@ -8,6 +8,7 @@ import { capitalizeText, formatCount, formatId } from "../format.js";
 import { showChange } from "../notifications.js";
 import { invalidateIndex } from "../state.js";
 import { createField, createHint, createRootKeyInput, createSelect } from "../widgets.js";
+import { findUnansweredFiles } from "./copy-check.js";
 import { describeEffect } from "./unconfirmed.js";
 
 const UNDO_OPTIONS = [
@@ -24,6 +25,9 @@ export function openRemoval(description, target, needsRootKey) {
   const undoSelect = createSelect(UNDO_OPTIONS, { onchange: refreshPreview });
   const forceCheckbox = createElement("input", { type: "checkbox" });
   const consequences = createElement("div.consequences", { role: "status" }, createHint("Loading the consequences…"));
+  // It is no part of `consequences`: the removal of a stolen device must not wait for holders that sleep.
+  const copyLocations = createElement("div.consequences", { role: "status" });
+  let copyCheck = new AbortController();
   const getRequest = () => ({
     ...target,
     kept_devices: [...keptIds],
@@ -38,10 +42,25 @@ export function openRemoval(description, target, needsRootKey) {
       return plan;
     };
     const preview = loadPreview(getRequest()).then(
-      (reply) => showContent(reply.plan, renderConsequences(reply), renderChoices(reply)),
+      (reply) => {
+        if (preview === latestPreview && dialog.open) checkCopies(reply);
+        return showContent(reply.plan, renderConsequences(reply), renderChoices(reply));
+      },
       (error) => showContent(undefined, createElement("p.form-error", {}, capitalizeText(error.message))),
     );
     latestPreview = preview;
+  }
+
+  async function checkCopies(reply) {
+    copyCheck.abort();
+    const { signal } = (copyCheck = new AbortController());
+    const showContent = (content) => signal.aborted || patchChildren(copyLocations, content);
+    const devices = [target.device, ...listRemovedIds(reply.plan)].filter(Boolean);
+    showContent(createHint("Asking the other holders of its files…"));
+    await findUnansweredFiles({ member: target.member, devices }, signal).then(
+      (files) => showContent(renderCopyLocations(reply, files)),
+      (error) => showContent(createElement("p.form-error", {}, capitalizeText(error.message))),
+    );
   }
 
   function renderChoices({ plan, candidates }) {
@@ -67,7 +86,7 @@ export function openRemoval(description, target, needsRootKey) {
     return candidates.length > 0 && [hint, candidates.map(renderChoice)];
   }
 
-  async function removeTarget(dialog) {
+  async function removeTarget() {
     const [shownText, request] = [consequences.textContent, getRequest()];
     const shownPlan = await latestPreview;
     if (!shownPlan) {
@@ -101,13 +120,14 @@ export function openRemoval(description, target, needsRootKey) {
 
   refreshPreview();
   const forceLabel = "Stolen or gone for good: do not check for other copies and keys";
-  openDialog({
+  const dialog = openDialog({
     title: `Remove ${description}?`,
     content: [
       createHint(
         "Removal is permanent. A removed device is disconnected and gets no new keys, but keeps what it fetched.",
       ),
       consequences,
+      copyLocations,
       createElement("label.inline", {}, forceCheckbox, forceLabel),
       createHint("Without that check, a file whose only copy or key is on a removed device is lost."),
       createField("After a theft, undo its shares and retractions", undoSelect),
@@ -118,6 +138,7 @@ export function openRemoval(description, target, needsRootKey) {
     isDestructive: true,
     onSubmit: removeTarget,
   });
+  dialog.addEventListener("close", () => copyCheck.abort());
 }
 
 /** Returns the `plan` for `request`, the devices that can be kept, and the listed files of a removed member. */
@@ -146,35 +167,54 @@ function describeAdmittedMembers({ admitted_members }) {
   );
 }
 
-function describeNames(names, noun) {
-  const quotedNames = names.slice(0, MAX_NAME_COUNT).map((name) => `“${name}”`);
-  return [formatCount(names.length, noun), quotedNames.join(", ") + (names.length > MAX_NAME_COUNT ? ", …" : "")];
+/** Passes the number and the first names of the files or effects in `items` to `buildSentence`, unless there are none. */
+function describeFiles(items, buildSentence) {
+  const names = items.slice(0, MAX_NAME_COUNT).map((item) => `“${item.name ?? item.subject_name}”`);
+  const suffix = items.length > MAX_NAME_COUNT ? ", …" : "";
+  return items.length > 0 && buildSentence(formatCount(items.length, "file"), names.join(", ") + suffix);
+}
+
+function renderSentences(sentences) {
+  return sentences.map((sentence) => sentence && createElement("p", {}, sentence));
+}
+
+function listVoidedShares({ undone_effects }) {
+  return undone_effects.filter(({ kind }) => kind === "share");
+}
+
+/** Returns those of `files` that `plan` neither voids nor loses. */
+function listRemainingFiles(plan, files) {
+  const voidedIds = listVoidedShares(plan).map(({ subject_id }) => subject_id);
+  const endedIds = new Set([...voidedIds, ...(plan.lost_files ?? []).map(({ file_id }) => file_id)]);
+  return files.filter(({ file_id }) => !endedIds.has(file_id));
 }
 
 function renderConsequences({ plan, files }) {
   const { lost_files = [], undone_effects, ended_member, warnings } = plan;
-  const { share: shares = [], retraction: retractions = [] } = Object.groupBy(undone_effects, ({ kind }) => kind);
+  const shares = listVoidedShares(plan);
   const voidedIds = new Set(shares.map(({ subject_id }) => subject_id));
-  const lostIds = new Set(lost_files.map(({ file_id }) => file_id));
-  const keptFiles = files.filter(({ file_id }) => !voidedIds.has(file_id) && !lostIds.has(file_id));
-  const restorations = retractions.filter(({ subject_id }) => !voidedIds.has(subject_id));
-  const describeFiles = (items, buildSentence) =>
-    items.length > 0 &&
-    buildSentence(
-      ...describeNames(
-        items.map((item) => item.name ?? item.subject_name),
-        "file",
-      ),
-    );
-  const sentences = [
+  const restorations = undone_effects.filter(
+    ({ kind, subject_id }) => kind === "retraction" && !voidedIds.has(subject_id),
+  );
+  return renderSentences([
     describeFiles(lost_files, (count, names) => `Without the check, the group loses ${count}: ${names}.`),
     describeFiles(shares, (count, names) => `This voids ${count}: ${names}.`),
     describeFiles(restorations, (count, names) => `This undoes the retraction of ${count}: ${names}.`),
-    describeFiles(keptFiles, (count, names) => `The group keeps ${count} of this member: ${names}.`),
-    keptFiles.length > 0 && "A removed member cannot retract or reshare, so members who join later get no key.",
+    listRemainingFiles(plan, files).length > 0 &&
+      "A removed member cannot retract or reshare, so members who join later get no key.",
     describeAdmittedMembers(plan),
     ended_member && `This leaves ${ended_member} without a device.`,
     ...warnings.map(formatMessage),
-  ];
-  return sentences.map((sentence) => sentence && createElement("p", {}, sentence));
+  ]);
+}
+
+function renderCopyLocations({ plan, files }, unansweredFiles) {
+  const keptFiles = listRemainingFiles(plan, files).filter(({ file_id }) => !unansweredFiles.has(file_id));
+  const doubtfulFiles = listRemainingFiles(plan, [...unansweredFiles.values()]);
+  const holders = [...new Set(doubtfulFiles.flatMap((file) => file.holders))].sort();
+  return renderSentences([
+    describeFiles(keptFiles, (count, names) => `The group keeps ${count} of this member: ${names}.`),
+    describeFiles(doubtfulFiles, (count, names) => `No other device confirms a copy of ${count} now: ${names}.`),
+    holders.length > 0 && `The other listed copies are on devices of ${holders.join(", ")}.`,
+  ]);
 }

@@ -5,7 +5,7 @@ import { formatMessage } from "../daemon-messages.js";
 import { openConfirmation, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
 import { createLinkOption, parseTags } from "../file-actions.js";
-import { formatPath } from "../format.js";
+import { formatPath, formatSharer } from "../format.js";
 import { showError } from "../notifications.js";
 import { createPathPicker } from "../path-picker.js";
 import {
@@ -25,11 +25,11 @@ const SUBSCRIPTIONS = {
   title: "Subscriptions",
   icon: "subscriptions",
   explanation: "A subscription fetches every matching share into a directory, and never overwrites a file.",
-  describeRule: ({ pattern, tag, sharer }) => [
+  describeRule: ({ pattern, tag, sharer }, isSharerRemoved) => [
     "Fetch",
     pattern ?? "every share",
     tag && `tagged ${tag}`,
-    sharer && `from ${sharer}`,
+    sharer && `from ${formatSharer(sharer, isSharerRemoved)}`,
   ],
 };
 const WATCHES = {
@@ -55,8 +55,8 @@ async function loadCard(kind) {
   return createCard(kind.title, rules.length ? rules.map((entry) => renderRule(kind, entry)) : emptyState);
 }
 
-function renderRule(kind, { rule_id, is_configured, is_paused, error, waiting_reason, rule }) {
-  const title = kind.describeRule(rule).filter(Boolean).join(" ");
+function renderRule(kind, { rule_id, is_configured, is_paused, is_sharer_removed, error, waiting_reason, rule }) {
+  const title = kind.describeRule(rule, is_sharer_removed).filter(Boolean).join(" ");
   const confirmRemoval = () =>
     openConfirmation({
       title: `Remove “${title}”?`,

@@ -1,7 +1,8 @@
 // What removed devices have signed that their removals did not include, for an admin to confirm or reject.
 
 import { coalesceCalls, getJson, postJson } from "../api.js";
-import { openConfirmation } from "../dialog.js";
+import { createCloseSignal, openConfirmation } from "../dialog.js";
+import { createElement, patchChildren } from "../dom.js";
 import { formatId } from "../format.js";
 import { showChange, showError } from "../notifications.js";
 import { invalidateIndex, state } from "../state.js";
@@ -14,6 +15,7 @@ import {
   createHint,
   createRootKeyInput,
 } from "../widgets.js";
+import { findUnansweredFiles } from "./copy-check.js";
 
 const ACTIONS = {
   suspension: "Removed",
@@ -29,7 +31,7 @@ const ACTIONS = {
 const CONSEQUENCES = {
   suspension: { confirm: "is removed for good", reject: "regains access" },
   admission: { confirm: "stays out of the group", reject: "stays out of the group" },
-  share: { confirm: "can be fetched", reject: "disappears from Files" },
+  share: { confirm: "becomes an ordinary file", reject: "disappears from Files" },
   retraction: { confirm: "is deleted for good", reject: "returns to Files" },
   rejection: { confirm: "has its changes undone", reject: "keeps its changes" },
   revocation: { confirm: "stays hidden", reject: "is no longer hidden by it" },
@@ -66,16 +68,31 @@ export function renderUnconfirmedCard() {
   );
 }
 
-function renderEffect(effect, decisions) {
+function renderEffect(effect, decisions, location) {
   const describeDecision = (decision) => `If you ${decision}, it ${CONSEQUENCES[effect.kind][decision]}.`;
-  return createHint(`${describeEffect(effect)}. ${decisions.map(describeDecision).join(" ")}`);
+  return createHint(
+    [`${describeEffect(effect)}.`, ...decisions.map(describeDecision), location].filter(Boolean).join(" "),
+  );
+}
+
+/** `unansweredFiles` is undefined until the holders have been asked. */
+function describeLocation({ kind, subject_id }, unansweredFiles) {
+  if (kind !== "share") return undefined;
+  if (!unansweredFiles) return "Asking its holders…";
+  const holders = unansweredFiles.get(subject_id)?.holders;
+  if (!holders) return "A current device has a copy.";
+  if (holders.length > 0) return `Its holders do not answer now. They belong to ${holders.join(", ")}.`;
+  return "No current device has a copy, so it cannot be fetched unless the removed device runs and uploads it.";
 }
 
 function describeAuthor({ device_id, member }) {
   return `device ${formatId(device_id)} of ${member}`;
 }
 
-/** Reports what `reply` says that a decision did, which is less than `effects` if another admin has decided first. */
+/**
+ * Reports what `reply` says that a decision did. That is less than `effects` if another admin has decided first, and
+ * more if an entry has arrived just before a rejection.
+ */
 function reportDecision(reply, effects, participle) {
   const [decidedIds, remainingIds] = [reply.effects, reply.remaining_effects].map(
     (list) => new Set(list.map(({ effect_id }) => effect_id)),
@@ -87,35 +104,64 @@ function reportDecision(reply, effects, participle) {
     `“${describeEffect(effect)}” ${remainingIds.has(effect.effect_id) ? "is still undecided" : "was already decided"}.`;
   showChange(reply, message);
   if (others.length > 0) showError(others.map(describeOther).join(" "));
+  const additions = listAdditions(reply.effects, effects).map((effect) => `“${describeEffect(effect)}”`);
+  if (additions.length > 0) showError(`${participle} too, because it had just arrived: ${additions.join(", ")}.`);
 }
 
-async function openDecision(ownEffects, [route, label, explanation]) {
-  const { device_id } = ownEffects[0];
-  // A rejection also covers the removed devices that this one admitted.
-  const review = route === "reject" && (await getJson("unconfirmed", { device: device_id, is_preview: true }));
-  const otherEffects = review ? review.effects.filter((effect) => effect.device_id !== device_id) : [];
+function listAdditions(effects, shownEffects) {
+  const shownIds = new Set(shownEffects.map(({ effect_id }) => effect_id));
+  return effects.filter(({ effect_id }) => !shownIds.has(effect_id));
+}
+
+async function openDecision(cardEffects, [route, label, explanation]) {
+  const { device_id } = cardEffects[0];
+  // A rejection also covers the removed devices that this one admitted, and every share and retraction that has arrived.
+  const loadAdditions = async (shownEffects) =>
+    route === "reject"
+      ? listAdditions((await getJson("unconfirmed", { device: device_id, is_preview: true })).effects, shownEffects)
+      : [];
+  const effects = [...cardEffects, ...(await loadAdditions(cardEffects))];
   if (document.querySelector("dialog[open]")) return;
-  const renderEffects = (list) => list.map((effect) => renderEffect(effect, [route]));
-  const renderDependent = (list) => [
-    createHint(`It admitted ${describeAuthor(list[0])}, whose changes are rejected too unless you confirm them first:`),
-    renderEffects(list),
-  ];
+  const effectList = createElement("div.consequences", { role: "status" });
+
+  function renderEffects(locateEffect = () => undefined) {
+    const renderAuthor = (list) => [
+      list[0].device_id !== device_id &&
+        createHint(
+          `It admitted ${describeAuthor(list[0])}, whose changes are rejected too unless you confirm them first:`,
+        ),
+      list.map((effect) => renderEffect(effect, [route], locateEffect(effect))),
+    ];
+    patchChildren(effectList, [...Map.groupBy(effects, (effect) => effect.device_id).values()].map(renderAuthor));
+  }
+
   const rootKeyInput = createRootKeyInput();
-  const fields = [
-    renderEffects(ownEffects),
-    [...Map.groupBy(otherEffects, (effect) => effect.device_id).values()].map(renderDependent),
-    route === "confirm" && createField("Root key file, if the device was an admin", rootKeyInput),
-  ];
-  const effects = [...ownEffects, ...otherEffects];
   const onSubmit = async () => {
+    const additions = await loadAdditions(effects);
+    if (additions.length > 0) {
+      effects.push(...additions);
+      renderEffects();
+      const descriptions = additions.map((effect) => `“${describeEffect(effect)}”`).join(", ");
+      throw new Error(`nothing was rejected yet, because more has arrived: ${descriptions}. Select Reject again`);
+    }
     // The dialog lists these effects, so a confirmation ignores any that arrive while it is open.
     const request = { device: device_id, effect_ids: effects.map(({ effect_id }) => effect_id) };
     const reply = await postJson(route, { ...request, root_key_path: rootKeyInput.value || undefined });
     reportDecision(reply, effects, `${label}ed`);
     invalidateIndex();
   };
-  const title = `${label} the changes by ${describeAuthor(ownEffects[0])}?`;
-  openConfirmation({ title, explanation, fields, submitLabel: label, onSubmit });
+  const fields = [
+    effectList,
+    route === "confirm" && createField("Root key file, if the device was an admin", rootKeyInput),
+  ];
+  const title = `${label} the changes by ${describeAuthor(effects[0])}?`;
+  const dialog = openConfirmation({ title, explanation, fields, submitLabel: label, onSubmit });
+  if (route === "reject" || !effects.some(({ kind }) => kind === "share")) return renderEffects();
+  renderEffects(describeLocation);
+  await findUnansweredFiles({ devices: [device_id] }, createCloseSignal(dialog)).then(
+    (files) => renderEffects((effect) => describeLocation(effect, files)),
+    () => renderEffects(),
+  );
 }
 
 function renderDevice(effects) {
