@@ -12,6 +12,7 @@ macro_rules! fail_if_injected {
 pub mod fault_injection;
 mod mounts;
 mod serial_number;
+mod slab;
 mod socket_owner;
 mod superblock;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
@@ -33,6 +34,7 @@ pub use mounts::{
     find_device_root, find_mount_point, is_mounted, may_store_zeros_as_holes, read_mount_id, read_mount_table,
 };
 pub use serial_number::read_serial_number;
+pub use slab::SlabSlot;
 pub use socket_owner::is_client_owned_by_user;
 pub use superblock::has_common_superblock;
 pub use system::{
