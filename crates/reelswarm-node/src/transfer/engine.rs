@@ -169,9 +169,10 @@ impl Engine {
             SwarmEvent::Message(peer, bytes) => {
                 (peer, postcard::from_bytes(&bytes).map(|message| self.handle_message(peer, message)))
             }
-            SwarmEvent::Piece { peer, header, payload } => (
+            SwarmEvent::Piece { peer, header, payload, payload_hash } => (
                 peer,
-                ReceivedPiece::decode(peer, &header, payload).map(|(header, piece)| self.handle_piece(&header, piece)),
+                ReceivedPiece::decode(peer, &header, payload, payload_hash)
+                    .map(|(header, piece)| self.handle_piece(&header, piece)),
             ),
         };
         if let Err(error) = result {

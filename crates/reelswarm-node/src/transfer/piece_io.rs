@@ -27,6 +27,8 @@ pub struct ReceivedPiece {
     pub signature: Signature,
     /// Only the gaps, if `attachment` says so, until [`Self::expand`].
     pub ciphertext: PooledBuffer,
+    /// The hash of the payload as it arrived, if the transport has computed it.
+    payload_hash: Option<Digest>,
     attachment: Option<RecipeAttachment>,
     /// Set once `attachment` is verified.
     recipe: Option<Recipe>,
@@ -34,13 +36,18 @@ pub struct ReceivedPiece {
 
 impl ReceivedPiece {
     pub fn new(peer: DeviceId, index: u32, signature: Signature, ciphertext: PooledBuffer) -> Self {
-        Self { peer, index, signature, ciphertext, attachment: None, recipe: None }
+        Self { peer, index, signature, ciphertext, payload_hash: None, attachment: None, recipe: None }
     }
 
-    pub fn decode(peer: DeviceId, header: &[u8], ciphertext: PooledBuffer) -> postcard::Result<(PieceHeader, Self)> {
+    pub fn decode(
+        peer: DeviceId,
+        header: &[u8],
+        ciphertext: PooledBuffer,
+        payload_hash: Option<Digest>,
+    ) -> postcard::Result<(PieceHeader, Self)> {
         let ((header, signature), rest): ((PieceHeader, _), _) = postcard::take_from_bytes(header)?;
         let (index, attachment) = (header.index, postcard::from_bytes(rest).ok());
-        Ok((header, Self { attachment, ..Self::new(peer, index, signature, ciphertext) }))
+        Ok((header, Self { payload_hash, attachment, ..Self::new(peer, index, signature, ciphertext) }))
     }
 
     /// Fails only for gaps. A whole piece is usable without its recipe.
@@ -56,7 +63,7 @@ impl ReceivedPiece {
         match (&self.recipe, &self.attachment) {
             // The rebuilt piece has been compared with this hash.
             (Some(recipe), Some(attachment)) if attachment.has_gaps_only => recipe.piece_hash(),
-            _ => hash_piece(&self.ciphertext),
+            _ => self.payload_hash.unwrap_or_else(|| hash_piece(&self.ciphertext)),
         }
     }
 }
@@ -146,7 +153,7 @@ pub fn store_pieces(session: &Session, mut pieces: Vec<ReceivedPiece>) -> impl I
     });
     let pieces = verify_pieces(session.file_id, session.storage.layout(), pieces);
     failures.into_iter().chain(pieces.map(move |(piece, signed_hash)| {
-        let ReceivedPiece { peer, index, signature, ciphertext, attachment, recipe } = piece;
+        let ReceivedPiece { peer, index, signature, ciphertext, attachment, recipe, .. } = piece;
         let result = signed_hash.map_or(Ok(PieceVerdict::Invalid), |signed_hash| {
             if let (Some(recipes), Some(recipe), Some(attachment)) = (session.recipes.get(), recipe, attachment) {
                 recipes.insert_recipe(index, signature, &recipe, attachment.sealed_recipe, &ciphertext);
@@ -200,6 +207,7 @@ mod tests {
             index: 0,
             signature: SignedHash::sign(key, file_id, layout, 0, hash_piece(ciphertext)).signature,
             ciphertext: ciphertext.into(),
+            payload_hash: None,
             attachment: None,
             recipe: None,
         };

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Buf;
 use futures_util::{StreamExt, stream};
-use reelswarm_crypto::{DeviceId, LaneCipher};
+use reelswarm_crypto::{DeviceId, LaneCipher, hash_piece};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
@@ -96,11 +96,12 @@ async fn read_frames(
                 let mut payload =
                     state.transfer_piece(cipher.is_some(), read_piece_payload(&mut reader, on_progress)).await?;
                 open_payload(&mut cipher, &mut reader, FrameKind::PiecePayload, &mut payload).await?;
+                let payload_hash = cipher.is_some().then(|| hash_piece(&payload));
                 shared.received_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 state.request_lanes(payload.len());
                 let is_same_site = state.is_same_site.load(Ordering::Relaxed);
                 shared.rate_limiters.wait_for_budget(is_same_site, Direction::Receive, payload.len()).await;
-                shared.swarm_events.send(SwarmEvent::Piece { peer, header: bytes, payload }).await.is_ok()
+                shared.swarm_events.send(SwarmEvent::Piece { peer, header: bytes, payload, payload_hash }).await.is_ok()
             }
             _ => {
                 state.has_received_keepalive.store(true, Ordering::Relaxed);

@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_crypto::{DeviceId, Digest, SigningKey};
 use reelswarm_store::PooledBuffer;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
@@ -87,7 +87,13 @@ pub enum LinkEvent {
 pub enum SwarmEvent {
     Disconnected(DeviceId),
     Message(DeviceId, Vec<u8>),
-    Piece { peer: DeviceId, header: Vec<u8>, payload: PooledBuffer },
+    /// A lane computes `payload_hash` while the payload is in its processor's cache. A primary connection has none.
+    Piece {
+        peer: DeviceId,
+        header: Vec<u8>,
+        payload: PooledBuffer,
+        payload_hash: Option<Digest>,
+    },
 }
 
 /// A request from a device that proved possession of the key `peer` and may not be a member.

@@ -197,7 +197,10 @@ async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
             socket.write_all(&[&header[..], &sealed].concat()).await.unwrap();
         }
         match first.events.swarm.recv().await.unwrap() {
-            SwarmEvent::Piece { payload, .. } => assert!(!is_altered && *payload == frames[1].1),
+            SwarmEvent::Piece { payload, payload_hash, .. } => {
+                assert!(!is_altered && *payload == frames[1].1);
+                assert_eq!(payload_hash, Some(reelswarm_crypto::hash_piece(&payload)));
+            }
             event => assert!(is_altered && matches!(event, SwarmEvent::Disconnected(_))),
         }
     }
