@@ -15,8 +15,11 @@ use super::error::StepError;
 use super::piece_cache::VerifiedPiece;
 use super::session::{PieceVerdict, Session, SessionEvent};
 
-/// Pieces that wait are verified together, up to this size, which stays in the processor's cache.
+/// The signatures of pieces that wait are verified together, up to this size.
 const MAX_BATCH_BYTES: usize = 2 << 20;
+/// A further worker starts once this many pieces, or a full batch, wait for each running one. A worker for each piece
+/// would cost a wakeup, a single verification, and a wait for the file's lock.
+const BACKLOG_PIECES_PER_WORKER: usize = 8;
 
 /// Into the page cache, decrypting and writing a piece take a few times as long as verifying it, also on a busy processor.
 const MAX_CACHED_WRITE_RATIO: u32 = 8;
@@ -88,6 +91,15 @@ impl StoreQueue {
         self.write_time = self.write_time * 63 / 64 + write_time;
     }
 
+    /// Returns whether the caller must start a worker.
+    fn push_piece(&mut self, piece: ReceivedPiece, max_batch_count: usize) -> bool {
+        self.pieces.push_back(piece);
+        let needs_worker = self.worker_count < *WORKER_COUNT
+            && self.pieces.len() >= self.worker_count * BACKLOG_PIECES_PER_WORKER.min(max_batch_count);
+        self.worker_count += usize::from(needs_worker);
+        needs_worker
+    }
+
     /// The calling worker must exit if this returns `None`.
     fn take_batch(&mut self, max_count: usize) -> Option<Vec<ReceivedPiece>> {
         let count = self.pieces.len().min(max_count);
@@ -98,16 +110,12 @@ impl StoreQueue {
 
 /// Stores `piece` on a blocking thread, which reports [`SessionEvent::Received`].
 pub fn queue_piece(session: &Arc<Session>, piece: ReceivedPiece) {
-    let mut queue = session.store_queue.lock();
-    queue.pieces.push_back(piece);
-    if queue.worker_count == *WORKER_COUNT {
+    let max_count = MAX_BATCH_BYTES.div_ceil(session.storage.layout().piece_bytes());
+    if !session.store_queue.lock().push_piece(piece, max_count) {
         return;
     }
-    queue.worker_count += 1;
-    drop(queue);
     let session = session.clone();
     tokio::task::spawn_blocking(move || {
-        let max_count = MAX_BATCH_BYTES.div_ceil(session.storage.layout().piece_bytes());
         for pieces in std::iter::from_fn(|| session.store_queue.lock().take_batch(max_count)) {
             // The pieces are hashed at once, and written as the events are taken.
             let start_time = Instant::now();
@@ -185,6 +193,17 @@ mod tests {
 
     use super::*;
     use crate::transfer::storage::Target;
+
+    #[test]
+    fn second_worker_starts_only_for_a_backlog() {
+        let (mut queue, peer) = (StoreQueue::default(), DeviceId::from_bytes([1; _]));
+        let push_piece = |queue: &mut StoreQueue| {
+            queue.push_piece(ReceivedPiece::new(peer, 0, Signature::from_bytes([0; _]), PooledBuffer::new(0)), 4)
+        };
+        assert_eq!([(); 4].map(|()| push_piece(&mut queue)), [true, false, false, true]);
+        assert_eq!([(); 3].map(|()| queue.take_batch(4).map(|pieces| pieces.len())), [Some(4), None, None]);
+        assert!(push_piece(&mut queue), "both workers have exited");
+    }
 
     #[test]
     fn piece_with_wrong_content_index_length_or_signer_is_not_stored() {
