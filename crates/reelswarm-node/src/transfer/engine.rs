@@ -20,7 +20,7 @@ use super::delta::{advance_negotiation, send_notice};
 use super::directory::LogDirectory;
 use super::error::StepError;
 use super::open_file::OpenFile;
-use super::piece_cache::compute_cache_capacity;
+use super::piece_cache::CacheCapacity;
 use super::piece_io::{ReceivedPiece, queue_piece};
 use super::reader::ReaderGuard;
 use super::relay::{RelayDriver, RelayEvent};
@@ -328,6 +328,11 @@ impl Engine {
                 file.unsynced_bytes += layout.ciphertext_len(index) as u64;
                 file.last_download_time = now;
                 self.swarm.handle_stored_pieces(swarm_id, [index], now);
+                if let mut cache = session.cache.lock()
+                    && cache.is_scan_due()
+                {
+                    cache.evict_pieces(|index| self.swarm.is_piece_needed(swarm_id, index));
+                }
                 self.update_result(session);
                 self.request_listing(swarm_id);
             }
@@ -442,7 +447,7 @@ impl Engine {
             file.urgent_piece_count = 0;
             self.swarm.add_file(session.file_id, session.storage.layout(), &indexes, role, self.now);
             // A copy may have discarded pieces that are still cached.
-            session.cache.lock().set_capacity(0);
+            session.cache.lock().set_capacity(CacheCapacity::default());
             self.resize_caches();
         }
         self.update_traffic_class(swarm_id);
@@ -484,13 +489,20 @@ impl Engine {
         let needs_cache = |file: &&OpenFile| match file.get_phase() {
             Phase::Sealing => true,
             Phase::Fetching => self.swarm.count_peers(file.session.swarm_id) > 1,
-            Phase::Verifying | Phase::Serving => false,
+            // The peers that are behind still claim the last pieces of a download.
+            Phase::Verifying | Phase::Serving => !file.session.cache.lock().is_empty(),
         };
         let cache_count = self.files.values().filter(needs_cache).count();
-        for file in self.files.values() {
-            let capacity =
-                needs_cache(&file).then(|| compute_cache_capacity(file.session.storage.layout(), cache_count));
-            file.session.cache.lock().set_capacity(capacity.unwrap_or(0));
+        for (&swarm_id, file) in &self.files {
+            let (layout, rate) = (file.session.storage.layout(), self.swarm.get_download_rate(swarm_id, self.now));
+            let mut capacity = needs_cache(&file).then(|| CacheCapacity::new(layout, cache_count, rate));
+            if matches!(file.get_phase(), Phase::Verifying | Phase::Serving) {
+                capacity.iter_mut().for_each(|capacity| capacity.recent_count = 0);
+            }
+            let mut cache = file.session.cache.lock();
+            cache.set_capacity(capacity.unwrap_or_default());
+            cache.evict_pieces(|index| self.swarm.is_piece_needed(swarm_id, index));
+            drop(cache);
             if let Some(recipes) = file.session.recipes.get() {
                 recipes.resize_cache(capacity.map(|_| cache_count));
             }

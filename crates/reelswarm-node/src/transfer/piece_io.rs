@@ -192,6 +192,7 @@ mod tests {
     use reelswarm_store::{PieceCopy, PieceStore};
 
     use super::*;
+    use crate::transfer::piece_cache::CacheCapacity;
     use crate::transfer::storage::Target;
 
     #[test]
@@ -219,7 +220,7 @@ mod tests {
         let session = Session::new(file_id, layout, engine);
         let copy = PieceCopy::Sealed(store.create_copy(file_id, layout).unwrap());
         session.storage.add_copies(Vec::new(), Some(Target::new(copy)));
-        session.cache.lock().set_capacity(1);
+        session.cache.lock().set_capacity(CacheCapacity::new(layout, 1, 0.0));
 
         let sign_piece = |key: &SigningKey, ciphertext: &[u8]| ReceivedPiece {
             peer: peer_key.device_id(),
@@ -265,7 +266,7 @@ mod tests {
         assert_eq!(*session.read_piece(0).unwrap().0, ciphertext);
         let mut cache = session.cache.lock();
         assert_eq!(**cache.get_piece(0).unwrap().ciphertext, ciphertext);
-        cache.set_capacity(0);
+        cache.set_capacity(CacheCapacity::default());
         assert!(cache.get_piece(0).is_none());
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use reelswarm_crypto::PieceLayout;
 
-use super::piece_cache::compute_cache_capacity;
+use super::piece_cache::CacheCapacity;
 
 /// An upload is fast while it advances by `SAMPLE_BYTES` within `MAX_SAMPLE_TIME`, which is 2.7 Gbit/s.
 const SAMPLE_BYTES: usize = 16 << 20;
@@ -50,7 +50,7 @@ impl SealPacer {
         let progress = UploadProgress {
             sample_piece_count: (SAMPLE_BYTES / layout.piece_bytes()) as u32,
             // The remaining quarter holds pieces that are uploaded out of order.
-            max_lead_count: compute_cache_capacity(layout, 1) as u32 * 3 / 4,
+            max_lead_count: CacheCapacity::new(layout, 1, 0.0).recent_count as u32 * 3 / 4,
             highest_index: 0,
             sample_start: (0, Instant::now()),
             was_last_sample_fast: false,

@@ -242,6 +242,17 @@ impl<D: SwarmDirectory> Swarm<D> {
         self.files.get(&swarm_id).map_or(0, |file| file.exchange.peers.iter().filter(|peer| peer.is_open).count())
     }
 
+    /// Returns whether a peer lacks the piece and accepts it from this device.
+    pub fn is_piece_needed(&self, swarm_id: SwarmId, index: u32) -> bool {
+        let is_lacking = |peer: &Peer| peer.interest.stripes.contains_piece(index) && !peer.pieces.contains(index);
+        self.files.get(&swarm_id).is_some_and(|file| file.exchange.peers.iter().any(is_lacking))
+    }
+
+    /// In bytes per second.
+    pub fn get_download_rate(&self, swarm_id: SwarmId, now: Duration) -> f64 {
+        self.files.get(&swarm_id).map_or(0.0, |_| self.environment.downlink.get_file_rate(swarm_id, now))
+    }
+
     /// Returns the highest demand of the peers that need pieces of the file from this device.
     pub fn get_upload_demand(&self, swarm_id: SwarmId) -> Option<Demand> {
         self.files.get(&swarm_id)?.exchange.get_upload_demand()
