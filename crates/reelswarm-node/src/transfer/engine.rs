@@ -526,7 +526,7 @@ impl Engine {
         self.directory.remove_file(file.session.file_id);
         self.transfers.progress.lock().remove(&file.session.file_id);
         if file.unsynced_bytes > 0 {
-            file.start_checkpoint();
+            file.start_checkpoint(true);
         }
         if self.files.is_empty() {
             PooledBuffer::clear_pool();
@@ -646,7 +646,7 @@ impl Engine {
         self.swarm.handle_tick(self.now);
         self.resize_caches();
         for file in self.files.values_mut() {
-            file.start_due_checkpoint(self.swarm.count_stored_pieces(file.session.swarm_id), self.now);
+            file.start_due_checkpoint(&self.swarm, self.now);
             file.start_due_reopening(&self.swarm, &self.transfers.context.copies, self.now);
             self.transfers.progress.lock().insert(file.session.file_id, file.describe_progress(&self.swarm, self.now));
         }

@@ -22,6 +22,8 @@ const COSTLY_CHECKPOINT_DELAY: Duration = Duration::from_secs(30);
 const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// A fetch without a piece for this long opens this device's copies again, since their volume may have returned.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
+/// While sealing is ahead of the upload by less than this, the fetchers would wait for any other work on the copy.
+const MIN_SPARE_SEALED_BYTES: u64 = 256 << 20;
 const RECENT_UPLOAD_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct OpenFile {
@@ -99,7 +101,7 @@ impl OpenFile {
     }
 
     /// Checkpoints become more frequent towards the end, since a fetch has to wait for the last one.
-    pub fn start_due_checkpoint(&mut self, stored_count: u32, now: Duration) {
+    pub fn start_due_checkpoint(&mut self, swarm: &Swarm<LogDirectory>, now: Duration) {
         if self.observed_writes.0 != self.unsynced_bytes {
             self.observed_writes = (self.unsynced_bytes, now);
         }
@@ -107,22 +109,32 @@ impl OpenFile {
             return;
         }
         let layout = self.session.storage.layout();
+        let stored_count = swarm.count_stored_pieces(self.session.swarm_id);
         let missing_bytes = u64::from(layout.piece_count() - stored_count) * layout.piece_bytes() as u64;
         let max_unsynced_bytes = CHECKPOINT_BYTES.min(missing_bytes / 4);
         let is_due = |time| now > time + CHECKPOINT_INTERVAL || self.unsynced_bytes > max_unsynced_bytes;
         if self.unsynced_bytes > 0 && self.checkpoint_time.is_some_and(is_due) {
-            self.start_checkpoint();
+            let stored_bytes = u64::from(stored_count) * layout.piece_bytes() as u64;
+            let demand = swarm.get_upload_demand(self.session.swarm_id);
+            let is_fetched = demand.is_some_and(|demand| demand.class > TrafficClass::Replica);
+            // The sharer's read-back is needed only for `saved`, and can follow the sealing.
+            let would_delay_fetch = self.get_phase() == Phase::Sealing
+                && is_fetched
+                && stored_bytes < self.uploaded_bytes + MIN_SPARE_SEALED_BYTES;
+            self.start_checkpoint(!would_delay_fetch);
         }
     }
 
-    pub fn start_checkpoint(&mut self) {
+    pub fn start_checkpoint(&mut self, should_read_back: bool) {
         (self.unsynced_bytes, self.checkpoint_time) = (0, None);
         let session = self.session.clone();
         spawn_blocking(move || {
             // The fetch of the copy that has failed gets the error.
             let _ = session.storage.checkpoint();
             session.report_event(SessionEvent::Checkpointed);
-            session.storage.read_behind_writes();
+            if should_read_back {
+                session.storage.read_behind_writes();
+            }
         });
     }
 
