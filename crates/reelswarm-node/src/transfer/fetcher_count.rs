@@ -7,6 +7,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_proto::swarm::SwarmId;
 use reelswarm_proto::sync::Presence;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -20,6 +21,37 @@ const MAX_REPLY_DELAY: Duration = Duration::from_secs(2);
 const MIN_REPLY_DELAY: Duration = Duration::from_millis(300);
 /// A request on a new link takes this many round trips, and one on an open link takes one.
 const NEW_LINK_ROUND_TRIP_COUNT: u32 = 4;
+
+/// The engine's requests to coordinators that have not answered yet.
+#[derive(Default)]
+pub struct CountRequests(Vec<(SwarmId, DeviceId, oneshot::Sender<u32>)>);
+
+impl CountRequests {
+    /// Returns the channel for the reply of each of `devices`.
+    pub fn add_requests(
+        &mut self,
+        swarm_id: SwarmId,
+        devices: Vec<DeviceId>,
+    ) -> Vec<(DeviceId, oneshot::Receiver<u32>)> {
+        self.0.retain(|(.., reply)| !reply.is_closed());
+        let add_request = |device| {
+            let (sender, receiver) = oneshot::channel();
+            self.0.push((swarm_id, device, sender));
+            (device, receiver)
+        };
+        devices.into_iter().map(add_request).collect()
+    }
+
+    pub fn handle_reply(&mut self, swarm_id: SwarmId, peer: DeviceId, count: u32) {
+        for (.., reply) in self.0.extract_if(.., |request| (request.0, request.1) == (swarm_id, peer)) {
+            let _ = reply.send(count);
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: DeviceId) {
+        self.0.retain(|(_, device, _)| *device != peer);
+    }
+}
 
 impl Transfers {
     /// Asks the coordinator of every site how many devices are fetching the file. A site that does not answer has 0.
