@@ -14,6 +14,7 @@ use super::delta::RecipeAttachment;
 use super::error::StepError;
 use super::piece_cache::VerifiedPiece;
 use super::session::{PieceVerdict, Session, SessionEvent};
+use crate::transport::PayloadHash;
 
 /// The signatures of pieces that wait are verified together, up to this size.
 const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -31,7 +32,7 @@ pub struct ReceivedPiece {
     /// Only the gaps, if `attachment` says so, until [`Self::expand`].
     pub ciphertext: PooledBuffer,
     /// The hash of the payload as it arrived, if the transport has computed it.
-    payload_hash: Option<Digest>,
+    payload_hash: Option<PayloadHash>,
     attachment: Option<RecipeAttachment>,
     /// Set once `attachment` is verified.
     recipe: Option<Recipe>,
@@ -46,7 +47,7 @@ impl ReceivedPiece {
         peer: DeviceId,
         header: &[u8],
         ciphertext: PooledBuffer,
-        payload_hash: Option<Digest>,
+        payload_hash: Option<PayloadHash>,
     ) -> postcard::Result<(PieceHeader, Self)> {
         let ((header, signature), rest): ((PieceHeader, _), _) = postcard::take_from_bytes(header)?;
         let (index, attachment) = (header.index, postcard::from_bytes(rest).ok());
@@ -66,7 +67,7 @@ impl ReceivedPiece {
         match (&self.recipe, &self.attachment) {
             // The rebuilt piece has been compared with this hash.
             (Some(recipe), Some(attachment)) if attachment.has_gaps_only => recipe.piece_hash(),
-            _ => self.payload_hash.unwrap_or_else(|| hash_piece(&self.ciphertext)),
+            _ => self.payload_hash.map_or_else(|| hash_piece(&self.ciphertext), |hash| hash.digest),
         }
     }
 }
@@ -117,12 +118,14 @@ pub fn queue_piece(session: &Arc<Session>, piece: ReceivedPiece) {
     let session = session.clone();
     tokio::task::spawn_blocking(move || {
         for pieces in std::iter::from_fn(|| session.store_queue.lock().take_batch(max_count)) {
-            // The pieces are hashed at once, and written as the events are taken.
+            let lane_time: Duration = pieces.iter().filter_map(|piece| Some(piece.payload_hash?.compute_time)).sum();
+            // The pieces are verified at once, and written as the events are taken.
             let start_time = Instant::now();
             let events = store_pieces(&session, pieces);
             let verification_time = start_time.elapsed();
             events.for_each(|event| session.report_event(event));
-            session.store_queue.lock().record_times(verification_time, start_time.elapsed() - verification_time);
+            let write_time = start_time.elapsed() - verification_time;
+            session.store_queue.lock().record_times(lane_time + verification_time, write_time);
         }
     });
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Buf;
 use futures_util::{StreamExt, stream};
-use reelswarm_crypto::{DeviceId, LaneCipher, hash_piece};
+use reelswarm_crypto::{DeviceId, LaneCipher};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
@@ -19,7 +19,7 @@ use super::piece_queue::PieceQueue;
 use super::rate_limit::Direction;
 use super::send_queue::LaneWriter;
 use super::tls::TlsStream;
-use super::{LinkEvent, LoadedPiece, Shared, SwarmEvent, callback};
+use super::{LinkEvent, LoadedPiece, PayloadHash, Shared, SwarmEvent, callback};
 
 /// Queued messages are joined into one write until it has this size.
 const MAX_COALESCED_BYTES: usize = 16 << 10;
@@ -96,7 +96,7 @@ async fn read_frames(
                 let mut payload =
                     state.transfer_piece(cipher.is_some(), read_piece_payload(&mut reader, on_progress)).await?;
                 open_payload(&mut cipher, &mut reader, FrameKind::PiecePayload, &mut payload).await?;
-                let payload_hash = cipher.is_some().then(|| hash_piece(&payload));
+                let payload_hash = cipher.is_some().then(|| PayloadHash::compute(&payload));
                 shared.received_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 state.request_lanes(payload.len());
                 let is_same_site = state.is_same_site.load(Ordering::Relaxed);

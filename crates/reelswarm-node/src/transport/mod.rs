@@ -36,9 +36,10 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use reelswarm_crypto::{DeviceId, Digest, SigningKey};
+use reelswarm_crypto::{DeviceId, Digest, SigningKey, hash_piece};
 use reelswarm_store::PooledBuffer;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
@@ -92,8 +93,22 @@ pub enum SwarmEvent {
         peer: DeviceId,
         header: Vec<u8>,
         payload: PooledBuffer,
-        payload_hash: Option<Digest>,
+        payload_hash: Option<PayloadHash>,
     },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PayloadHash {
+    pub digest: Digest,
+    /// Shows the speed of the processor, with which the receiver compares its disk.
+    pub compute_time: Duration,
+}
+
+impl PayloadHash {
+    fn compute(payload: &[u8]) -> Self {
+        let start_time = Instant::now();
+        Self { digest: hash_piece(payload), compute_time: start_time.elapsed() }
+    }
 }
 
 /// A request from a device that proved possession of the key `peer` and may not be a member.

@@ -199,7 +199,7 @@ async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
         match first.events.swarm.recv().await.unwrap() {
             SwarmEvent::Piece { payload, payload_hash, .. } => {
                 assert!(!is_altered && *payload == frames[1].1);
-                assert_eq!(payload_hash, Some(reelswarm_crypto::hash_piece(&payload)));
+                assert_eq!(payload_hash.unwrap().digest, hash_piece(&payload));
             }
             event => assert!(is_altered && matches!(event, SwarmEvent::Disconnected(_))),
         }
