@@ -35,6 +35,8 @@ class Verdict(StrEnum):
 
 
 FAILURE_VERDICTS = (Verdict.FAILED, Verdict.UNEXPECTED_PASS, Verdict.SETUP_FAILED)
+# A set-up can lose a race on a busy machine, and a known bug can depend on one. A failed expectation is never repeated.
+MAX_REPEAT_COUNTS = {Verdict.SETUP_FAILED: 1, Verdict.UNEXPECTED_PASS: 3}
 # Keyed by whether the script is expected to fail, and by its exit code.
 VERDICTS = {
     (False, 0): Verdict.PASSED,
@@ -136,10 +138,11 @@ def main() -> int:
     cases = [case for script in sorted(scripts) for case in list_cases(script)]
     with ThreadPoolExecutor(arguments.jobs) as pool:
         verdicts = dict(pool.map(lambda case: (case, run_case(case, arguments)), cases))
-    # Some set-ups and known bugs are races, which a busy machine can decide. A failed expectation is never repeated.
-    for case, verdict in verdicts.items():
-        if verdict in (Verdict.SETUP_FAILED, Verdict.UNEXPECTED_PASS):
+    for case in cases:
+        repeat_count = 0
+        while repeat_count < MAX_REPEAT_COUNTS.get(verdicts[case], 0):
             verdicts[case] = run_case(case, arguments)
+            repeat_count += 1
     failures = {case: verdict for case, verdict in verdicts.items() if verdict in FAILURE_VERDICTS}
     for case, verdict in failures.items():
         print(f"{verdict}: {case}")

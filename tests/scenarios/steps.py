@@ -123,7 +123,8 @@ def share_path(world, node, path, *options):
     exit_code, stdout, stderr = node.cli("--json", "share", path, "--no-wait", *options)
     assert exit_code == 0, (stdout, stderr)
     file_id = json.loads(stdout)["file_id"]
-    assert lib.wait(lambda: node.has_copy(file_id), 60), "sealing did not end"
+    # The copy is committed before the `Share` entry is signed.
+    assert lib.wait(lambda: node.has_copy(file_id) and file_id in node.ids(), 60), "sealing did not end"
     assert world.converge(), "the daemons did not converge"
     return file_id
 
