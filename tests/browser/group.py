@@ -1,7 +1,9 @@
 """Daemons of the binary at `REELSWARM_BINARY`, on the loopback interface."""
 
+import errno
 import json
 import os
+import random
 import socket
 import subprocess
 import time
@@ -11,6 +13,8 @@ from typing import Any
 
 TIMEOUT_SECONDS = 60
 DAEMON_NOT_RUNNING_EXIT_CODE = 8
+# Below the ephemeral ports, so that no socket of a concurrent test takes the port of a stopped daemon.
+PORT_RANGE = range(12_000, 32_000)
 
 
 def wait_until(predicate: Callable[[], object]) -> None:
@@ -20,13 +24,28 @@ def wait_until(predicate: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
+def reserve_port() -> socket.socket:
+    """Returns a UDP socket that reserves the free TCP port of the same number, as in the end-to-end tests."""
+    lock = socket.socket(type=socket.SOCK_DGRAM)
+    address = ("127.0.0.1", random.choice(PORT_RANGE))
+    try:
+        lock.bind(address)
+        socket.create_server(address).close()
+    except OSError as error:
+        lock.close()
+        if error.errno != errno.EADDRINUSE:
+            raise
+        return reserve_port()
+    return lock
+
+
 class Node:
     def __init__(self, data_directory: Path, site: str, enrollment: list[str], config: str) -> None:
         self.command = [os.environ["REELSWARM_BINARY"], "--json", "--data-dir", str(data_directory)]
         self.home_directory = data_directory.with_name(f"{data_directory.name}-home")
         self.home_directory.mkdir()
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
+        self.port_lock = reserve_port()
+        port = self.port_lock.getsockname()[1]
         self.run_json(*enrollment, "--site", site, "--listen", f"127.0.0.1:{port}")
         config_path = data_directory / "config.toml"
         config_path.write_text(f"{config}\n{config_path.read_text()}")
