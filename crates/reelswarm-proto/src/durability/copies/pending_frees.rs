@@ -5,7 +5,8 @@
 //! as capacity, and deletes no more than it would on a volume that frees at once.
 //!
 //! A measurement does not show whose blocks were freed. A gain of capacity therefore offsets the pending bytes, but
-//! ends them only once it covers half of them. Temporary files of other programs thus cause no further deletions.
+//! ends them only once it covers half of those that were pending after the last deletion. Temporary files of other
+//! programs thus cause no further deletions.
 
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub(super) struct PendingFrees {
     base_capacity_bytes: u64,
     /// The measured capacity above `base_capacity_bytes`.
     gained_bytes: u64,
+    /// The part of `gained_bytes` that preceded the last deletion, and is therefore no evidence about that.
+    earlier_gained_bytes: u64,
     /// What was still pending when the volume began to free blocks. It counts until `remainder_expiry_time`.
     remainder_bytes: u64,
     remainder_expiry_time: Duration,
@@ -52,18 +55,20 @@ impl PendingFrees {
             self.first_deletion_time = now;
         }
         if new_bytes > 0 {
+            self.earlier_gained_bytes = self.gained_bytes.min(self.deleted_bytes);
             self.deleted_bytes += new_bytes;
             self.last_deletion_time = now;
         }
         let capacity_bytes = space.get_capacity();
         self.base_capacity_bytes = self.base_capacity_bytes.saturating_sub(new_bytes).min(capacity_bytes);
         self.gained_bytes = capacity_bytes - self.base_capacity_bytes;
+        self.earlier_gained_bytes = self.earlier_gained_bytes.min(self.gained_bytes).min(self.deleted_bytes);
         if now >= self.remainder_expiry_time {
             self.remainder_bytes = 0;
         }
         // Btrfs also reports allocations late, so a new copy looks like a gain until the next commit.
         let growth_bytes = self.record_growth(space.allocated_bytes, new_bytes, now);
-        if self.gained_bytes.saturating_sub(growth_bytes) >= self.deleted_bytes / 2 {
+        if self.gained_bytes.saturating_sub(growth_bytes) >= self.deleted_bytes.midpoint(self.earlier_gained_bytes) {
             if self.deleted_bytes > 0 {
                 self.remainder_expiry_time = now + MAX_FREE_DELAY;
             }
@@ -108,5 +113,20 @@ mod tests {
             pending_frees.record_measurement(space, Duration::from_secs(seconds));
         }
         assert_eq!(pending_frees.get_pending_bytes(), 20);
+    }
+
+    #[test]
+    fn gain_before_a_deletion_does_not_show_that_its_blocks_are_being_freed() {
+        let space = VolumeSpace { free_bytes: 500, allocated_bytes: 0, ..VolumeSpace::new_empty(1000) };
+        let mut pending_frees = PendingFrees::new(space);
+        // New copies of 80 bytes hide the first free until 90 s. A snapshot keeps the second deleted copy.
+        for (seconds, free_bytes, allocated_bytes, unfreed_bytes) in
+            [(40, 420, 80, 0), (42, 430, 70, 10), (50, 430, 60, 20), (96, 430, 60, 20)]
+        {
+            let space = VolumeSpace { free_bytes, allocated_bytes, unfreed_bytes, ..space };
+            pending_frees.record_measurement(space, Duration::from_secs(seconds));
+        }
+        assert!(!pending_frees.is_free_expected(Duration::from_secs(96)));
+        assert_eq!(pending_frees.get_pending_bytes(), 10);
     }
 }
