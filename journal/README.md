@@ -86,6 +86,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [The simulators' oracles could not see some bugs](simulator-exemptions.md)
 - [Fault testing of real daemons](fault-testing.md)
 - [The fault test's checker could not see some bugs](fault-test-exemptions.md)
+- [The stages of CI](ci-stages.md)
+- [Faults and their tests at `8964bde`](test-coverage.md)
 - [Planted bugs](planted-bugs.md)
 - [A second reading of the tests that the fixes changed](second-reading-of-tests.md)
 
