@@ -11,4 +11,5 @@ waited another 45 s, forgot the pending bytes, and evicted again.
 
 **Fix.** A gain that preceded the last deletion is no evidence about it. The pending bytes end once later gains cover half of them.
 
-**Test.** `gain_before_a_deletion_does_not_show_that_its_blocks_are_being_freed`, which fails without the fix.
+**Test.** `gain_before_a_deletion_does_not_show_that_its_blocks_are_being_freed`, which fails without the fix. With the fix,
+the end-to-end test passed with pauses of 32, 35, 38 and 41 s.
