@@ -1,7 +1,8 @@
 //! Direct reads that do not stall the writers of their file.
 //!
 //! On ext4 and XFS, a direct `pread` holds the inode lock until the drive has answered, and each buffered write waits for
-//! that lock. An asynchronous read holds it only during its submission.
+//! that lock. On a drive of 250 MB/s, three such readers left a writer 5 MB/s. An asynchronous read holds the lock only
+//! during its submission.
 
 use std::fs::File;
 use std::io;
@@ -19,7 +20,10 @@ thread_local! {
 
 /// Returns `false` unless the kernel confirms direct I/O for `file`. With data journaling, compression or encryption,
 /// a file system accepts `O_DIRECT` and still reads its cache.
-pub(crate) fn enable_direct_reads(file: &File) -> bool {
+pub(crate) fn enable_direct_reads(file: &File, has_writers: bool) -> bool {
+    if has_writers && CONTEXT.with(Option::is_none) {
+        return false;
+    }
     let is_supported = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).is_ok_and(|status| {
         let alignments = [status.stx_dio_mem_align, status.stx_dio_offset_align];
         status.stx_mask & StatxFlags::DIOALIGN.bits() != 0

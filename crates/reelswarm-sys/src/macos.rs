@@ -117,7 +117,7 @@ pub(crate) fn evict_aligned_range(file: &File, range: Range<u64>) -> io::Result<
 }
 
 /// `F_NOCACHE` still reads cached pages.
-pub(crate) fn enable_direct_reads(_file: &File) -> bool {
+pub(crate) fn enable_direct_reads(_file: &File, _has_writers: bool) -> bool {
     false
 }
 

@@ -33,7 +33,7 @@ impl UncachedFile {
             // It fails only on macOS, for a file that cannot be mapped and therefore has no cached pages.
             let _ = crate::evict_cached_pages(&file);
             Method::EvictFile
-        } else if system::enable_direct_reads(&file) {
+        } else if system::enable_direct_reads(&file, has_writers) {
             if has_writers { Method::AsyncDirect } else { Method::Direct }
         } else {
             Method::EvictRange
