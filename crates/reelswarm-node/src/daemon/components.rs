@@ -97,6 +97,7 @@ impl Components {
             audit_log: audit_log.clone(),
             store,
             is_relaying_enabled: config.is_relaying_enabled(),
+            learned_link_path: directory.learned_link_path(),
         };
         let transfers = Transfers::start(context, swarm);
 

@@ -86,6 +86,10 @@ impl DataDirectory {
         self.0.join("lock")
     }
 
+    pub(crate) fn learned_link_path(&self) -> PathBuf {
+        self.0.join("learned-link")
+    }
+
     pub(crate) fn contacts_path(&self) -> PathBuf {
         self.0.join("contacts")
     }

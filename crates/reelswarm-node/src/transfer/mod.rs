@@ -12,6 +12,7 @@ mod fetch;
 mod fetcher_count;
 mod fill;
 mod import;
+mod link_memory;
 mod open_file;
 mod origin;
 mod output;
@@ -83,6 +84,7 @@ pub struct TransferContext {
     pub(crate) audit_log: Arc<AuditLog>,
     pub store: Arc<PieceStore>,
     pub is_relaying_enabled: bool,
+    pub learned_link_path: PathBuf,
 }
 
 #[derive(Clone, Debug)]

@@ -6,35 +6,42 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::link_scheduler::Direction;
 use super::profile::{Profile, RateLevel};
 
-/// A rate is measured over the last `MIN_SPAN_SECONDS` to `HISTORY_LEN` ticks.
+/// A rate is measured over the last `MIN_SPAN_SECONDS` to `HISTORY_LEN` ticks. Only pieces count that were both claimed
+/// and delivered in that span, so no queue can inflate it.
 const MIN_SPAN_SECONDS: f64 = 0.29;
 const HISTORY_LEN: usize = 80;
-/// This many pieces of each span do not count, since they may have been waiting in a queue.
-const QUEUED_PIECES: f64 = 8.0;
+/// A link may pass this many pieces at once after a pause.
+const BURST_PIECES: f64 = 2.0;
+/// Pieces count as moving for this long after each.
+const MAX_PIECE_GAP: Duration = Duration::from_millis(300);
 /// A peak falls with this time constant while pieces move, because a laptop changes networks.
 const PEAK_SECONDS: f64 = 60.0;
 /// After `t` seconds, the true rate may be higher by `UNCERTAIN_SECONDS / t` of the peak, and by `UNCERTAIN_PIECES / t`.
 const UNCERTAIN_SECONDS: f64 = 0.5;
 const UNCERTAIN_PIECES: f64 = 12.0;
 /// The rate of an earlier transfer counts for this long, in which the device gets the roles that let it show it again.
-const TRIAL_SECONDS: f64 = 5.0;
+const REMEMBERED_SECONDS: f64 = 5.0;
+const TRIAL_DURATION: Duration = Duration::from_secs(2);
+/// A device reports each piece at once for this long.
+const PROMPT_SECONDS: f64 = 2.0;
 /// The fractions of its peak download rate at which a fetcher becomes starved, and recovers.
 const STARVED_FRACTIONS: [f64; 2] = [0.7, 0.8];
-/// Each change of a profile is a message to every peer, so a smaller change is not published.
-const MIN_LEVEL_CHANGE: u8 = 2;
 
 #[derive(Default)]
 pub struct CapacityMeter {
-    /// The pieces so far, and the peak in bytes per second: of uploads, then of downloads.
-    piece_counts: [u32; 2],
+    /// In bytes per second, by direction.
     peak_rates: [f64; 2],
-    /// `piece_counts` at each recent tick since the first piece, the latest first.
+    /// For each recent tick, the latest first: its time, and by direction the delivered pieces that were claimed after it.
     history: VecDeque<(Duration, [u32; 2])>,
+    last_piece_time: Option<Duration>,
     /// The time in which pieces have moved.
     active_seconds: f64,
     remembered_rate: RateLevel,
+    /// The proven rate at the start of the latest trial, and its end.
+    trial: (RateLevel, Duration),
 }
 
 impl CapacityMeter {
@@ -42,16 +49,27 @@ impl CapacityMeter {
         Self { remembered_rate, ..Self::default() }
     }
 
-    pub fn record_upload(&mut self) {
-        self.piece_counts[0] += 1;
+    pub fn record_delivery(&mut self, direction: Direction, claim_time: Duration, now: Duration) {
+        self.last_piece_time = Some(now);
+        if let Some((_, counts)) = self.history.iter_mut().find(|(time, _)| *time <= claim_time) {
+            counts[direction as usize] += 1;
+        }
     }
 
-    pub fn record_download(&mut self) {
-        self.piece_counts[1] += 1;
+    pub fn has_sufficient_samples(&self) -> bool {
+        self.active_seconds > PROMPT_SECONDS
+    }
+
+    /// A device that is faster than its neighbours may be much faster, which they cannot show. So it leaves its possible
+    /// rate open for a moment, in which fast devices serve it as an equal. It does so again only at a higher rate.
+    pub fn start_trial(&mut self, proven_rate: RateLevel, now: Duration) {
+        if proven_rate.is_above(self.trial.0) {
+            self.trial = (proven_rate, now + TRIAL_DURATION);
+        }
     }
 
     pub fn is_settled(&self) -> bool {
-        self.active_seconds > TRIAL_SECONDS
+        self.active_seconds > REMEMBERED_SECONDS
     }
 
     /// Call it at each tick. `download_rate` is in bytes per second.
@@ -62,27 +80,32 @@ impl CapacityMeter {
         let min_level = if self.is_settled() { RateLevel(0) } else { self.remembered_rate };
         let [proven_rate, possible_rate] =
             [peak_rate, peak_rate + uncertainty].map(|rate| RateLevel::from_rate(rate).max(min_level));
-        let has_changed = |first: RateLevel, second: RateLevel| first.0.abs_diff(second.0) >= MIN_LEVEL_CHANGE;
+        let possible_rate = if now < self.trial.1 { RateLevel::MAX } else { possible_rate };
+        let has_changed = |first: RateLevel, second: RateLevel| first.is_above(second) || second.is_above(first);
         if has_changed(proven_rate, profile.proven_rate) || has_changed(possible_rate, profile.possible_rate) {
             (profile.proven_rate, profile.possible_rate) = (proven_rate, possible_rate);
         }
-        profile.is_starved = download_rate < STARVED_FRACTIONS[usize::from(profile.is_starved)] * self.peak_rates[1];
+        profile.is_starved = download_rate
+            < STARVED_FRACTIONS[usize::from(profile.is_starved)] * self.peak_rates[Direction::Down as usize];
     }
 
     fn update_peaks(&mut self, piece_bytes: f64, now: Duration) {
-        if let Some((time, _)) = self.history.get(1).filter(|(_, counts)| *counts != self.piece_counts) {
-            let seconds = (now - *time).as_secs_f64().min(1.0) / 2.0;
+        let is_active = self.last_piece_time.is_some_and(|time| now < time + MAX_PIECE_GAP);
+        if let Some((time, _)) = self.history.front().filter(|_| is_active) {
+            let seconds = (now - *time).min(MAX_PIECE_GAP).as_secs_f64();
             self.active_seconds += seconds;
             self.peak_rates = self.peak_rates.map(|rate| rate * (-seconds / PEAK_SECONDS).exp());
         }
+        let mut piece_counts = [-BURST_PIECES; 2];
         for (time, counts) in &self.history {
-            let span_seconds = (now - *time).as_secs_f64();
-            for direction in (0..2).filter(|_| span_seconds >= MIN_SPAN_SECONDS) {
-                let piece_count = f64::from(self.piece_counts[direction] - counts[direction]) - QUEUED_PIECES;
-                self.peak_rates[direction] = self.peak_rates[direction].max(piece_count * piece_bytes / span_seconds);
+            let span_seconds = (now - *time).as_secs_f64().max(MIN_SPAN_SECONDS);
+            for direction in 0..2 {
+                piece_counts[direction] += f64::from(counts[direction]);
+                let rate = piece_counts[direction] * piece_bytes / span_seconds;
+                self.peak_rates[direction] = self.peak_rates[direction].max(rate);
             }
         }
-        self.history.push_front((now, self.piece_counts));
-        self.history.truncate(if self.piece_counts == [0; 2] { 2 } else { HISTORY_LEN });
+        self.history.push_front((now, [0; 2]));
+        self.history.truncate(HISTORY_LEN);
     }
 }

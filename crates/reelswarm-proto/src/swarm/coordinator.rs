@@ -202,7 +202,8 @@ impl Coordinator {
         let members = self.roles.members().iter().filter(|(_, member)| member.profile != Profile::UNKNOWN);
         let fetchers = members.map(|(device, member)| (*device, member.profile.zone));
         let nodes = self.roster.iter().flat_map(RelayRoster::iterate_zones).chain(fetchers).collect();
-        let round = self.learner.run_round(&nodes, context.rng, context.now);
+        let round =
+            self.learner.run_round(&nodes, |device| !self.fetchers.contains_key(&device), context.rng, context.now);
         round.moves.iter().for_each(|(device, zone)| self.roles.set_zone(*device, *zone));
         self.assign_importers();
         // Each fetcher is listed, so that it learns of a change in its zone's congestion.

@@ -50,11 +50,15 @@ impl Exchange {
         }
         self.is_mesh_stalled &= !peer.is_in_zone();
         peer.path.add_latency(now - claim.time);
-        self.capacity.record_download();
+        self.capacity.record_delivery(Direction::Down, claim.time, now);
 
         let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
         let (delay, latency_seconds) = (link.record_arrival(header.send_time, now), (now - claim.time).as_secs_f64());
         peer.piece_delay = Some(delay);
+        // The sender learns its rate from these reports, which would otherwise wait for the next message.
+        if !self.capacity.has_sufficient_samples() {
+            peer.pending_update.queueing_ms = Some(0);
+        }
         link.record_round_trip(latency_seconds);
         context.downlink.record_piece(self.swarm_id, route, now);
         context.downlink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);

@@ -302,6 +302,11 @@ impl Exchange {
         }
         if let Some(delay) = update.queueing_ms.map(convert_delay) {
             context.record_piece_delay(Direction::Up, self.swarm_id, peer, delay);
+            // At least one piece has arrived, and each piece that carried an offer has an answer.
+            let arrival_count = update.answers.len().max(1).min(peer.unconfirmed_times.len());
+            for claim_time in peer.unconfirmed_times.drain(..arrival_count) {
+                self.capacity.record_delivery(Direction::Up, claim_time, context.now);
+            }
         }
         // An offer can overtake the piece header that announces the piece it suggests.
         for index in update.offers.iter().flatten().filter(|index| **index < self.layout.piece_count()) {
@@ -504,7 +509,7 @@ impl Exchange {
             peer.is_in_other_zone = peer.is_open
                 && peer.get_route(self.is_source) == Route::Mesh
                 && peer.get_profile().zone != self.profile.zone;
-            if peer.sent_profile.replace(self.profile) != Some(self.profile) {
+            if peer.needs_profile(self.profile) {
                 peer.pending_update.profile = Appended(Some(self.profile));
             }
             let stripes = match (is_fetching, peer.is_mesh()) {
@@ -537,6 +542,7 @@ impl Exchange {
                 false => peer.take_announcement(&self.stored_order, &self.stored_pieces),
             },
             relay_cost: peer.sent_relay_cost,
+            profile: Appended((peer.sent_profile.replace(self.profile) != Some(self.profile)).then_some(self.profile)),
             send_time: now.into(),
             queueing_ms: peer.piece_delay.take().map(|delay| delay.as_millis() as u16),
             message_queueing_ms: peer.message_delay.take().map(|delay| delay.as_millis() as u16),

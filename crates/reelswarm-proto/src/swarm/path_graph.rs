@@ -19,7 +19,8 @@ const OUTSIDE_QUANTILE: f32 = 0.7;
 const MIN_OUTSIDE_PATH_COUNT: usize = 3;
 /// A node without a cluster could have this quantile of its paths on all of them.
 const BASELINE_QUANTILE: f32 = 0.2;
-const MAX_REQUIRED_WEIGHT: usize = 4;
+const SEVERE_CONTRAST: f32 = 3.0;
+const MAX_REQUIRED_WEIGHT: f32 = 4.0;
 const MAX_PASS_COUNT: usize = 12;
 
 #[derive(Clone, Copy)]
@@ -66,10 +67,21 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Returns the weight of the paths to a larger cluster that decides whether the two merge. One piece proves nothing:
-    /// a congested link with a short queue is fast for each piece that loses no packet.
-    pub fn compute_required_weight(&self) -> f32 {
-        self.nodes.len().min(MAX_REQUIRED_WEIGHT) as f32
+    fn compute_contrast(&self) -> Option<f32> {
+        Some((self.outside.into_iter().flatten().reduce(f32::max)? - self.inside.get_value()?).max(0.0))
+    }
+
+    pub fn is_severely_congested(&self) -> bool {
+        self.compute_contrast() >= Some(SEVERE_CONTRAST)
+    }
+
+    /// Returns the weight of the paths between two clusters that decides whether they merge. A few pieces prove little,
+    /// since a congested link with a short queue is fast for each piece that loses no packet. They suffice only for a
+    /// single node, and only while the congestion is severe.
+    pub fn compute_required_weight(&self, other: &Self) -> f32 {
+        let (smaller, larger) = if self.nodes.len() < other.nodes.len() { (self, other) } else { (other, self) };
+        let weight = larger.compute_contrast().map_or(1.0, |contrast| (SEVERE_CONTRAST / contrast).powi(2));
+        weight.max(smaller.nodes.len() as f32).min(MAX_REQUIRED_WEIGHT)
     }
 }
 
@@ -166,7 +178,7 @@ fn merge_clusters(labels: &mut [usize], paths: &[Path]) {
             let inside = pair.into_iter().filter_map(|cluster| cluster.inside.get_value()).reduce(f32::max);
             let excess = latency.get_value()? - inside.unwrap_or(f32::INFINITY);
             let contrast = connection.compute_contrast(pair);
-            let is_proven = latency.weight >= pair[0].compute_required_weight();
+            let is_proven = latency.weight >= pair[0].compute_required_weight(pair[1]);
             (is_proven && contrast > MIN_MERGE_CONTRAST && 2.0 * excess < contrast).then_some((contrast, ends))
         }));
         if merges.is_empty() {

@@ -61,6 +61,8 @@ pub struct Peer {
     pub uploads: VecDeque<PieceInFlight>,
     /// Older offers and uploads do not count toward the window, so frozen peers cannot hold it.
     pub upload_timeout: Duration,
+    /// When the pieces were claimed whose arrival it has not reported.
+    pub unconfirmed_times: VecDeque<Duration>,
     pub next_offer_time: Duration,
     /// Whether its latest answers show that it does not get all pieces from the site that has them first.
     pub needs_relay: bool,
@@ -108,6 +110,7 @@ impl Peer {
             sent_offers: VecDeque::new(),
             uploads: VecDeque::new(),
             upload_timeout: Duration::ZERO,
+            unconfirmed_times: VecDeque::new(),
             next_offer_time: Duration::ZERO,
 
             needs_relay: false,
@@ -143,6 +146,17 @@ impl Peer {
         self.profile.unwrap_or(Profile::UNKNOWN)
     }
 
+    /// Returns whether this device's `profile` has changed in a way that is worth a message. Any other change waits for one.
+    pub fn needs_profile(&self, profile: Profile) -> bool {
+        let rate = self.get_profile().proven_rate;
+        self.sent_profile.is_none_or(|sent| {
+            sent.zone != profile.zone
+                || sent.is_slower_than(rate) != profile.is_slower_than(rate)
+                || (sent.is_starved != profile.is_starved && profile.is_slower_than(rate))
+                || sent.proven_rate.is_far_below(profile.proven_rate)
+        })
+    }
+
     pub fn is_in_zone(&self) -> bool {
         self.is_mesh() && !self.is_in_other_zone
     }
@@ -165,6 +179,13 @@ impl Peer {
             && !self.interest.has_slow_uplink
             && self.late_claims.is_empty()
             && self.count_timely_slots(now) == self.count_upload_slots()
+    }
+
+    /// One report can stand for several pieces, so the list drops those that exceed the pieces in flight.
+    pub fn record_unconfirmed_upload(&mut self, now: Duration) {
+        let excess_count = self.unconfirmed_times.len().saturating_sub(self.count_upload_slots() + 2);
+        self.unconfirmed_times.drain(..excess_count);
+        self.unconfirmed_times.push_back(now);
     }
 
     pub fn count_upload_slots(&self) -> usize {

@@ -44,7 +44,7 @@ pub fn plan_probes(
         let mut openers = cluster.nodes.iter().cycle().take(MAX_PROBE_COUNT * cluster.nodes.len());
         'targets: for &other in suspects.iter().filter(|other| **other != label) {
             let (target, key) = (&clusters[other], [label.min(other), label.max(other)]);
-            let required_weight = cluster.compute_required_weight().min(target.compute_required_weight());
+            let required_weight = cluster.compute_required_weight(target);
             while target_counts[other] < MAX_PROBE_COUNT * target.nodes.len()
                 && weights.get(&key).is_none_or(|weight| *weight < required_weight)
             {

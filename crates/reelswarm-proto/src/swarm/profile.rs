@@ -33,6 +33,11 @@ impl RateLevel {
         Self((LEVELS_PER_DOUBLING * (bytes_per_second / MIN_RATE).log2()).round() as u8)
     }
 
+    /// Returns whether the rates differ by more than their rounding.
+    pub fn is_above(self, other: Self) -> bool {
+        self.0.saturating_sub(other.0) > 1
+    }
+
     pub fn is_far_below(self, other: Self) -> bool {
         other.0.saturating_sub(self.0) > MAX_CLASS_LEVEL_COUNT
     }

@@ -157,22 +157,29 @@ impl SiteRoles {
             let (duties, time) =
                 (self.get_duties(device), *self.judgement_times.entry(device).or_insert(now + TRIAL_DURATION));
             let Some(&member) = self.members.get(&device).filter(|_| now >= time) else { continue };
-            let stripes = duties.site_stripes.0 | duties.zone_stripes.0;
-            let (witness_count, complaint_count) =
-                self.iterate_equals(member.profile).fold((0, 0), |counts, witness| {
-                    (
-                        counts.0 + 1,
-                        counts.1 + usize::from(self.members[&witness].lagging_stripes.0 & stripes == stripes),
-                    )
-                });
-            let has_failed = 2 * complaint_count > witness_count;
-            self.judgement_times.insert(device, now + if has_failed { TRIAL_DURATION } else { JUDGEMENT_INTERVAL });
+            let stripes = Stripes(duties.site_stripes.0 | duties.zone_stripes.0);
+            // No zone can get a stripe faster than the site does.
+            let is_late_in_site = |stripe: usize| {
+                self.site_importers[stripe]
+                    .is_some_and(|other| other != device && self.is_reported(other, Stripes(1 << stripe)))
+            };
+            let is_excused = stripes.iterate_indexes().any(is_late_in_site);
+            let has_failed = !is_excused && self.is_reported(device, stripes);
+            self.judgement_times
+                .insert(device, now + if has_failed || is_excused { TRIAL_DURATION } else { JUDGEMENT_INTERVAL });
             if has_failed {
                 let limit = self.weight_limits.entry(device).or_insert(MAX_IMPORT_WEIGHT);
                 *limit = (*limit / PENALTY_DIVISOR).max(1);
                 self.insert_member(device, member);
             }
         }
+    }
+
+    /// Returns whether most equals of `importer` report that all of `stripes` lag.
+    fn is_reported(&self, importer: DeviceId, stripes: Stripes) -> bool {
+        let witnesses = self.members.get(&importer).into_iter().flat_map(|member| self.iterate_equals(member.profile));
+        let has_reported = |witness: DeviceId| self.members[&witness].lagging_stripes.0 & stripes.0 == stripes.0;
+        witnesses.map(|witness| if has_reported(witness) { 1 } else { -1 }).sum::<i32>() > 0
     }
 
     /// Returns whether an importer of the site has changed.
@@ -255,6 +262,21 @@ fn spread_stripes(importers: &mut Importers, members: &BTreeMap<DeviceId, Member
             let weight = f64::from(member.import_weight.clamp(1, MAX_IMPORT_WEIGHT)) / f64::from(MAX_IMPORT_WEIGHT);
             f64::from(stripe_count) / weight
         };
+        // Only as an importer does a fast member get enough pieces to prove its rate, so a small lead earns it a stripe.
+        let challenger = members
+            .iter()
+            .filter(|(device, member)| {
+                member.import_weight == MAX_IMPORT_WEIGHT && get_stripes(importers, **device) == Stripes::NONE
+            })
+            .max_by_key(|(_, member)| member.profile.proven_rate);
+        if let Some(((device, challenger), current)) =
+            challenger.zip(importers[stripe].and_then(|device| members.get(&device)))
+            && challenger.profile.proven_rate.is_above(current.profile.possible_rate)
+            && !challenger.profile.proven_rate.is_far_below(top_rate)
+        {
+            importers[stripe] = Some(*device);
+            continue;
+        }
         let current = importers[stripe].and_then(|device| {
             let member = members.get(&device).filter(|member| !member.profile.is_slower_than(top_rate))?;
             Some((compute_load(device, member, 0), device))

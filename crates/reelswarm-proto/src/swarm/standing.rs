@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use super::Context;
 use super::exchange::Exchange;
+use super::peer::Peer;
 use super::piece_set::{STRIPE_COUNT, Stripes};
 use super::profile::ZoneId;
 
 /// The importers of a zone together have this many mesh windows of claims across its link. More only lose packets there.
 const ZONE_WINDOW_COUNT: usize = 2;
+const MAX_SITE_LAG_SECONDS: f64 = 0.5;
 /// One very late piece must not disable the timeout, so a sample is at most this many times the mean.
 const MAX_LATENCY_GROWTH: f64 = 3.0;
 
@@ -29,6 +31,12 @@ impl Exchange {
     pub fn update_standing(&mut self, context: &mut Context<'_>) {
         let (now, piece_bytes) = (context.now, context.downlink.get_payload_bytes(self.swarm_id));
         let download_rate = context.downlink.get_file_rate(self.swarm_id, now);
+        let neighbours = self.peers.iter().filter(|peer| peer.is_mesh() && peer.is_fetching());
+        let mut rates = Vec::from_iter(neighbours.map(|peer| peer.get_profile().possible_rate));
+        rates.sort_unstable();
+        if rates.get(rates.len() / 2).is_some_and(|median| self.profile.proven_rate.is_above(*median)) {
+            self.capacity.start_trial(self.profile.proven_rate, now);
+        }
         self.capacity.update_profile(&mut self.profile, piece_bytes, download_rate, now);
         if self.capacity.is_settled() && !self.is_relay() {
             context.learned_link.rate = self.profile.proven_rate;
@@ -47,9 +55,29 @@ impl Exchange {
         if !self.peers.iter().any(|peer| peer.is_deferred && !peer.is_relay) {
             self.peers.iter_mut().for_each(|peer| peer.is_deferred = false);
         }
+        self.limit_exports((MAX_SITE_LAG_SECONDS * download_rate / piece_bytes) as u32);
         self.are_zone_stripes_behind = self.zone_stripes != Stripes::NONE
             && self.stored_pieces.count_pieces(self.zone_stripes) * (STRIPE_COUNT as u32)
                 < self.stored_pieces.len() * self.zone_stripes.0.count_ones();
+    }
+
+    /// A site that is more than `max_lag_count` pieces behind another needs its uplinks for itself. Its importers then
+    /// pass each first copy on once, and other pieces only with the slots that their neighbours leave.
+    fn limit_exports(&mut self, max_lag_count: u32) {
+        let has_site = self.is_fetching() && self.peers.iter().any(|peer| peer.is_mesh() && peer.is_fetching());
+        let max_count = self.stored_pieces.len() + max_lag_count;
+        let is_ahead = |peer: &&mut Peer| {
+            has_site
+                && !peer.is_same_site
+                && peer.is_fetching()
+                && peer.rate_order.is_le()
+                && peer.pieces.len() > max_count
+        };
+        self.router.is_site_behind = false;
+        for peer in self.peers.iter_mut().filter(is_ahead) {
+            self.router.is_site_behind = true;
+            peer.is_deferred |= !self.router.has_unexported_pieces();
+        }
     }
 
     pub fn record_zone_latency(&mut self, latency: Duration) {

@@ -39,6 +39,8 @@ pub struct StripeRouter {
     is_source: bool,
     piece_bytes: f64,
     relay_cost: u32,
+    /// Whether another site is ahead, so that this one exports each first copy only once.
+    pub is_site_behind: bool,
     max_backlog_count: u32,
     /// Until then, other sites get only suggestions. Given a plain offer, several of them would pick the same piece.
     reservation_end_time: Duration,
@@ -62,6 +64,7 @@ impl StripeRouter {
             is_source,
             piece_bytes: layout.piece_bytes() as f64,
             relay_cost: 0,
+            is_site_behind: false,
             max_backlog_count: u32::MAX,
             reservation_end_time: Duration::ZERO,
             last_export_time: Duration::ZERO,
@@ -143,7 +146,14 @@ impl StripeRouter {
 
     /// Returns whether the offers to importers should name their pieces.
     pub fn is_suggesting(&self, now: Duration) -> bool {
-        self.is_source || self.unexported_pieces.len() > self.max_backlog_count || self.is_site_link_reserved(now)
+        self.is_source
+            || self.is_site_behind
+            || self.unexported_pieces.len() > self.max_backlog_count
+            || self.is_site_link_reserved(now)
+    }
+
+    pub fn has_unexported_pieces(&self) -> bool {
+        self.unexported_pieces.len() > 0
     }
 
     pub fn is_site_link_reserved(&self, now: Duration) -> bool {

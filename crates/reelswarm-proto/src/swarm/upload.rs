@@ -25,8 +25,8 @@ const ROTATION_PROBABILITY: f64 = 0.1;
 const ROTATION_FACTOR: f64 = 5.0;
 /// Favours the peers that can pass a piece on.
 const SLOW_UPLINK_NEED: f64 = 0.5;
-/// A relay or the importer of another zone lacks an eighth of the pieces, and is the more useful the earlier it has them.
-const RELAY_NEED: f64 = 16.0;
+/// A relay or an importer of one stripe lacks an eighth of the pieces, and several others wait for each of them.
+const STRIPE_NEED: f64 = 16.0;
 /// More uploads on a slow uplink would delay the claims that drive the download.
 const SLOW_WINDOW_PIECES: f64 = 2.0;
 const SLOW_WINDOW_SECONDS: f64 = 0.08;
@@ -203,12 +203,14 @@ impl Exchange {
         }
         let [export_size, mesh_size] =
             [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
-        slot_counts.map(|[export_count, mesh_count]| {
+        let [preferred_counts, [export_count, mesh_count]] = slot_counts.map(|[export_count, mesh_count]| {
             [
                 export_size.saturating_sub(export_count),
                 mesh_size.saturating_sub(mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize)),
             ]
-        })
+        });
+        let has_mesh_slots = slot_counts[0][Route::Mesh as usize] > 0;
+        [preferred_counts, [if has_mesh_slots { export_count.min(mesh_count) } else { export_count }, mesh_count]]
     }
 
     fn record_offer(&mut self, peer_index: usize, suggested_index: Option<u32>, context: &mut Context<'_>) {
@@ -246,7 +248,7 @@ impl Exchange {
             self.recompute_useful_pieces(peer_index);
         }
         let peer = &mut self.peers[peer_index];
-        self.capacity.record_upload();
+        peer.record_unconfirmed_upload(now);
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.router.is_first_copy(index);
         self.router.record_peer_piece(index, peer.is_same_site);
@@ -272,12 +274,11 @@ impl Exchange {
 
 /// A peer that falls behind gets more slots, so a shortage is spread over the site.
 fn compute_need(peer: &Peer) -> f64 {
-    let factor = if peer.is_relay || peer.is_in_other_zone {
-        RELAY_NEED
-    } else if peer.interest.has_slow_uplink {
-        SLOW_UPLINK_NEED
-    } else {
-        1.0
+    let factor = match peer.interest.stripes.0.count_ones() {
+        stripe_count @ 1..8 => STRIPE_NEED / f64::from(stripe_count),
+        _ if peer.is_in_other_zone => STRIPE_NEED / 8.0,
+        _ if peer.interest.has_slow_uplink => SLOW_UPLINK_NEED,
+        _ => 1.0,
     };
     factor * peer.count_unoffered_pieces() as f64 / (1.0 + peer.count_upload_slots() as f64).powi(2)
 }

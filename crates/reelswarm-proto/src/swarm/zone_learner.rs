@@ -92,7 +92,13 @@ impl ZoneLearner {
     }
 
     /// `nodes` has the present zone of each fetcher and relay.
-    pub fn run_round(&mut self, nodes: &BTreeMap<DeviceId, ZoneId>, rng: &mut StdRng, now: Duration) -> Round {
+    pub fn run_round(
+        &mut self,
+        nodes: &BTreeMap<DeviceId, ZoneId>,
+        is_relay: impl Fn(DeviceId) -> bool,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Round {
         self.next_round_time = now + MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_NODE * nodes.len() as u32);
         self.report_count = 0;
         self.records.retain(|device, _| nodes.contains_key(device));
@@ -104,6 +110,12 @@ impl ZoneLearner {
         let mut new_zones = name_zones(&clustering, rng);
         let congested_nodes = (0..devices.len()).filter(|node| clustering.has_bottleneck[clustering.labels[*node]]);
         self.congested_zones = congested_nodes.map(|node| new_zones[node]).collect();
+        // An idle relay is fast on any path that is only slightly congested, and outside the zones it does no harm.
+        for node in (0..devices.len()).filter(|node| is_relay(devices[*node])) {
+            if !clustering.clusters[clustering.labels[node]].is_severely_congested() {
+                new_zones[node] = clustering.zones[node];
+            }
+        }
         list_strangers(&clustering).into_iter().for_each(|node| new_zones[node] = ZoneId::REST);
         let moves = Vec::from_iter(devices.into_iter().zip(new_zones).filter(|(device, zone)| nodes[device] != *zone));
         // Latencies from before and after a move differ, which would look like a further bottleneck.
@@ -216,8 +228,12 @@ mod tests {
                 }));
                 learner.record_report(to_device(receiver), &samples);
             }
-            let round =
-                learner.run_round(&nodes.iter().map(|(device, node)| (*device, zones[*node])).collect(), &mut rng, now);
+            let round = learner.run_round(
+                &nodes.iter().map(|(device, node)| (*device, zones[*node])).collect(),
+                |_| false,
+                &mut rng,
+                now,
+            );
             round.moves.into_iter().for_each(|(device, zone)| zones[nodes[&device]] = zone);
             probes = round.probes.into_iter().map(|devices| devices.map(|device| nodes[&device])).collect();
         }

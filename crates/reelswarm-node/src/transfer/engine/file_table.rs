@@ -17,12 +17,14 @@ use crate::replica::FileAvailability;
 use crate::transfer::delta::advance_negotiation;
 use crate::transfer::directory::LogDirectory;
 use crate::transfer::error::StepError;
+use crate::transfer::link_memory::LinkMemory;
 use crate::transfer::open_file::OpenFile;
 use crate::transfer::piece_cache::CacheCapacity;
 use crate::transfer::serving_slots::{ServedFile, ServingSlots};
 use crate::transfer::session::Session;
 use crate::transfer::storage::Target;
 use crate::transfer::{JobClasses, Phase, Transfers};
+use crate::wall_clock::get_unix_seconds;
 
 pub struct FileTable {
     pub transfers: Transfers,
@@ -32,6 +34,7 @@ pub struct FileTable {
     /// The time of the current event.
     pub now: Duration,
     directory: LogDirectory,
+    link_memory: LinkMemory,
     job_classes: JobClasses,
 }
 
@@ -39,9 +42,13 @@ impl FileTable {
     pub fn new(transfers: Transfers) -> Self {
         let replica = transfers.context.replica.clone();
         let directory = LogDirectory::new(replica.clone(), transfers.context.transport.clone());
+        let mut swarm = Swarm::new(replica.device_id(), directory.clone(), rand::make_rng());
+        let link_memory = LinkMemory::load(transfers.context.learned_link_path.clone());
+        swarm.set_learned_link(link_memory.get_link());
         Self {
             transfers,
-            swarm: Swarm::new(replica.device_id(), directory.clone(), rand::make_rng()),
+            swarm,
+            link_memory,
             files: BTreeMap::new(),
             availability: AvailabilityQuery::new(replica.subscribe_changes()),
             now: Duration::ZERO,
@@ -195,6 +202,7 @@ impl FileTable {
         self.report_served_copies();
         self.availability.start_due_query(self.files.values(), &self.transfers);
         self.swarm.handle_tick(self.now);
+        self.swarm.set_learned_link(self.link_memory.update_link(self.swarm.learned_link(), get_unix_seconds()));
         resize_caches(&self.files, &self.swarm, self.now);
         for file in self.files.values_mut() {
             file.start_due_checkpoint(&self.swarm, self.now);
