@@ -59,6 +59,7 @@ pub enum EntryKind {
     RevokeRetractions,
     Loss,
     Unwatch,
+    GracePeriod,
     /// An entry of a later release.
     Unknown,
 }
@@ -90,6 +91,7 @@ impl EntryKind {
             RevokeRetractions,
             Loss,
             Unwatch,
+            GracePeriod,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }

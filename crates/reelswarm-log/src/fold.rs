@@ -75,6 +75,8 @@ pub struct Log {
     pub(crate) holdings: HoldingsTable,
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
     pub(crate) machine_ids: BTreeMap<DeviceId, Register<MachineId>>,
+    /// The highest version and seconds. The entries are never compacted, because earlier releases keep them all (I15).
+    pub(crate) grace_periods: BTreeMap<DeviceId, (u64, u64)>,
     pub(crate) finalizations: Finalizations,
     pub(crate) invites: InviteTable,
     pub(crate) withholdings: WithholdingTable,
@@ -101,6 +103,7 @@ impl Log {
             holdings: HoldingsTable::default(),
             device_infos: BTreeMap::new(),
             machine_ids: BTreeMap::new(),
+            grace_periods: BTreeMap::new(),
             finalizations: Finalizations::default(),
             invites: InviteTable::default(),
             withholdings: WithholdingTable::default(),
@@ -281,6 +284,11 @@ impl Log {
                 return true;
             }
             Payload::Unwatch { .. } => return true,
+            Payload::GracePeriod { version, seconds } => {
+                let value = self.grace_periods.entry(entry.author()).or_default();
+                *value = (version, seconds).max(*value);
+                return true;
+            }
             Payload::Preserve(encoding) => {
                 let preserved = VerifiedEntry::from_trusted_bytes(&encoding).expect("`decode_payload` has verified it");
                 self.files.preserve_entry(preserved, entry.author(), change);

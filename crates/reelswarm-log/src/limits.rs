@@ -3,6 +3,8 @@
 //! Those up to `MAX_SLOT_FILES` are part of the format: every node rejects an entry that exceeds one. The others are
 //! local policy.
 
+use std::time::Duration;
+
 /// Size of a whole entry, envelope included. The largest entries of version 1, an `Admit` or a `Remove` with full
 /// lists, stay below it.
 pub const MAX_ENTRY_BYTES: usize = 256 * 1024;
@@ -91,3 +93,6 @@ pub const OWN_RETRACTION_COST_BYTES: u64 = 4 << 10;
 pub const MIN_ID_PREFIX_DIGITS: usize = 8;
 
 const _: () = assert!(MAX_ENTRY_BYTES as u64 <= MAX_POSTPONED_BYTES && AUTHORING_QUOTA_BYTES < MEMBER_QUOTA_BYTES);
+
+/// The grace period of a device without a `GracePeriod` entry.
+pub const DEFAULT_GRACE_PERIOD: Duration = Duration::from_hours(7 * 24);

@@ -90,6 +90,11 @@ pub enum Payload {
     Unwatch {
         token: Digest,
     },
+    /// How long the author keeps a retracted file. The highest `version` counts.
+    GracePeriod {
+        version: u64,
+        seconds: u64,
+    },
 }
 
 impl Payload {

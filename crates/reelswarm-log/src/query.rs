@@ -2,6 +2,7 @@
 //! lists of membership entries are in an order that suits insertion.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
@@ -10,6 +11,7 @@ use crate::decisions::Validity;
 use crate::files::get_file_id;
 use crate::holdings::decode_slot_files;
 use crate::limits::AUTHORING_QUOTA_BYTES;
+use crate::limits::DEFAULT_GRACE_PERIOD;
 use crate::membership::Admission;
 use crate::payload::{DeviceInfo, FileDescription, Holding, Manifest, Payload, Role};
 use crate::snapshot::prefetch_entries;
@@ -93,6 +95,11 @@ impl Log {
     /// Returns `None` until the device publishes its machine, which release 0.1.0 does not.
     pub fn get_machine_id(&self, device_id: DeviceId) -> Option<MachineId> {
         self.machine_ids.get(&device_id).map(|register| register.value)
+    }
+
+    /// Returns [`DEFAULT_GRACE_PERIOD`] for a device that has published no other, which includes every earlier release.
+    pub fn get_grace_period(&self, device_id: DeviceId) -> Duration {
+        self.grace_periods.get(&device_id).map_or(DEFAULT_GRACE_PERIOD, |&(_, seconds)| Duration::from_secs(seconds))
     }
 
     /// Whether `device_id` has joined with a release that marks its first `DeviceInfo`, which 0.1.0 does not.

@@ -79,7 +79,11 @@ impl Payload {
             &Self::Loss { file_id, .. } => {
                 (file_id.device() == author).then_some(()).ok_or(EntryError::ForeignFile { author, file_id })
             }
-            Self::Abandon { .. } | Self::Machine { .. } | Self::Invite(_) | Self::Unwatch { .. } => Ok(()),
+            Self::Abandon { .. }
+            | Self::Machine { .. }
+            | Self::Invite(_)
+            | Self::Unwatch { .. }
+            | Self::GracePeriod { .. } => Ok(()),
             Self::Reject { suspension_ids, .. } => {
                 check_length("suspension list", suspension_ids.len(), 0..=MAX_SURVIVORS)
             }

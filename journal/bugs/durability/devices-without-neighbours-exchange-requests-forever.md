@@ -20,6 +20,9 @@ still asks its first neighbour at once.
 
 `device_without_neighbours_requests_one_report_in_each_interval` counts 100 requests without the fix.
 
+With only this fix, the year of seed 0 ends, after 52 minutes on a shared core. It loses no file, and has the known violations `ExcessiveRereads` and
+`VolumeFull`. Its group is full from about day 160, after which refused requests make each simulated day about ten times as expensive.
+
 ## Wrong guesses
 
 Four samples of the stack showed only the delivery of events, which also fitted a fault of the simulator.

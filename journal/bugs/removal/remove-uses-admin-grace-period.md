@@ -26,14 +26,21 @@ expired, which is the usual case. So would the longest setting of any device, in
 for months. Asking whether the file has expired on the others needs no new query, but a device that slept through the
 retraction would then block a removal in a group with one setting.
 
-A holder whose setting is longer than that of the admin's device and of some answering device is still missed, unless it has
-run since the shorter period ended. Only the holder knows its setting, so it would have to publish it in the log. That
-change of the entry format was not tried.
+That still missed a holder whose setting is longer than that of the admin's device and of some answering device. Only the holder knows its
+setting, so it now publishes it in a `GracePeriod` entry, and the check uses the longest of the three periods.
+
+| Option | Why not |
+|---|---|
+| Every device publishes its setting | Earlier releases would all warn of a newer format after the first upgrade. Without an entry, the default applies |
+| The published setting replaces the other two | It would end [a harmless refusal](remove-applies-grace-period-of-only-witness.md), but miss a pin that has inherited a longer period from its sender |
+| A compacted register | Earlier releases keep every unknown entry, so the sets would differ for ever. A process therefore publishes at most once, or two clones would fill the log |
+
+A stopped holder that runs an earlier release counts with at least the default, and is still missed if its setting is longer.
 
 ## Test
 
 `removal/ignores_shorter_grace_period_of_admin.py`, which fails without the fix, and its control.
-`removal/xfail_honors_longer_grace_period_of_holder.py` is expected to fail.
+`removal/honors_longer_grace_period_of_holder.py` failed before the entry existed.
 
 ## Cost
 

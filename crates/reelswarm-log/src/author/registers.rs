@@ -1,9 +1,10 @@
-//! Signs `Holdings`, `DeviceInfo` and `Machine` entries.
+//! Signs `Holdings`, `DeviceInfo`, `Machine` and `GracePeriod` entries.
 //!
 //! A new version is one above the version in the log, never a clock reading. A device that meets a newer record of
 //! its own therefore overrides it by publishing its true state again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 
@@ -43,6 +44,17 @@ impl Author<'_> {
         let previous_version = register.map(|register| register.version.max(FIRST_MACHINE_VERSION));
         let version = previous_version.map_or(FIRST_MACHINE_VERSION, |version| version.saturating_add(1));
         Ok(vec![self.sign_payload(&Payload::Machine { version, machine_id })?])
+    }
+
+    /// Rounds `grace_period` up to whole seconds.
+    pub fn set_grace_period(&self, grace_period: Duration) -> AuthorResult {
+        self.require_current()?;
+        let seconds = grace_period.as_secs().saturating_add(u64::from(grace_period.subsec_nanos() > 0));
+        if self.log.get_grace_period(self.device_id()).as_secs() == seconds {
+            return Ok(Vec::new());
+        }
+        let version = self.log.grace_periods.get(&self.device_id()).map_or(0, |(version, _)| version.saturating_add(1));
+        Ok(vec![self.sign_payload(&Payload::GracePeriod { version, seconds })?])
     }
 
     /// Makes `holdings` the complete holdings of this device, with one entry for each slot that changes.

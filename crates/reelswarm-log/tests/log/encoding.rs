@@ -220,6 +220,7 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
         Payload::RevokeRetractions { removal_id, device_id, retract },
         Payload::Loss { file_id, version: 1, is_lost: true },
         Payload::Unwatch { token: Digest::from_bytes([13; 32]) },
+        Payload::GracePeriod { version: 0, seconds: 86_400 },
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

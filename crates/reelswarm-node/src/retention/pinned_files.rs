@@ -58,7 +58,8 @@ pub(crate) async fn identify_pins(
 /// a grace period of silence, and before that those whose grace period has ended since the last contact.
 ///
 /// This device and witnesses outside `excluded_ids` supply the times. The earliest arrival of a retraction counts, because
-/// any of them may have been off. The grace period is this device's, or the witnesses' shortest one if that is longer.
+/// any of them may have been off. The grace period is the longest of the holder's published one, this device's, and the
+/// witnesses' shortest. The last two stand in for an earlier release, and for a pin that has inherited a longer period.
 pub(crate) async fn remove_expired_files(
     witnesses: &Witnesses,
     holder_id: DeviceId,
@@ -68,9 +69,10 @@ pub(crate) async fn remove_expired_files(
     if file_refs.is_empty() {
         return Ok(());
     }
-    let (device_ids, own_period, silence, contact_age) = witnesses.replica.read_replica(|replica| {
+    let (device_ids, min_period, silence, contact_age) = witnesses.replica.read_replica(|replica| {
         let device_ids = &BTreeSet::from_iter(replica.log().iter_current_device_ids()) - excluded_ids;
-        (device_ids, replica.grace_period(), replica.get_silence(holder_id), replica.get_contact_age(holder_id))
+        let min_period = replica.grace_period().max(replica.log().get_grace_period(holder_id));
+        (device_ids, min_period, replica.get_silence(holder_id), replica.get_contact_age(holder_id))
     });
     let mut ages = witnesses.read_retraction_ages(file_refs).await?;
     let mut witness_periods = BTreeSet::<Duration>::new();
@@ -83,11 +85,11 @@ pub(crate) async fn remove_expired_files(
                 *age = witnessed_age.max(*age);
             }
         }
-        let is_decided = witness_periods.first().is_some_and(|&period| silence >= period.max(own_period));
+        let is_decided = witness_periods.first().is_some_and(|&period| silence >= period.max(min_period));
         if is_decided { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })
     .await;
-    let grace_period = witness_periods.first().map_or(own_period, |&period| period.max(own_period));
+    let grace_period = witness_periods.first().map_or(min_period, |&period| period.max(min_period));
     if silence >= grace_period {
         file_refs.clear();
     }

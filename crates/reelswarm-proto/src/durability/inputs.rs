@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::{Log, MachineId};
+use reelswarm_log::{DEFAULT_GRACE_PERIOD, Log, MachineId};
 
 use super::VolumeSpace;
 
@@ -26,7 +26,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             quota_bytes: None,
-            grace_period: Duration::from_hours(7 * 24),
+            grace_period: DEFAULT_GRACE_PERIOD,
             absence_delay: Duration::from_hours(72),
             storage_absence_delay: Duration::from_hours(1),
             machine_id: None,

@@ -109,7 +109,7 @@ impl Replica {
         now: Duration,
     ) -> Result<Self, ReplicaError> {
         let (device_id, run_id) = (identity.signing_key.device_id(), rng.random());
-        let registers = RegisterPublisher::new(settings.machine_id);
+        let registers = RegisterPublisher::new(settings.machine_id, settings.grace_period);
         let grace_period = settings.grace_period;
         let durability = Durability::new(device_id, run_id, settings, &stored, StdRng::from_rng(&mut rng), now)?;
         let withheld_keys = withheld_keys::WithheldKeys::load(&stored.local_records, now)?;

@@ -1,4 +1,4 @@
-//! Publishes this device's `Holdings`, `DeviceInfo` and `Machine` registers, and detects a clone that writes them too.
+//! Publishes this device's `Holdings`, `DeviceInfo`, `Machine` and `GracePeriod` registers, and detects a clone that writes them too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,6 +39,8 @@ enum RegisterKey {
 pub(super) struct RegisterPublisher {
     device_info: Option<DeviceInfo>,
     machine_id: Option<MachineId>,
+    /// `None` once this process has published it. Its entries are never compacted, so two clones must not alternate.
+    grace_period: Option<Duration>,
     /// When the log last had another machine ID for this device.
     machine_change_time: Option<Duration>,
     changed_files: BTreeSet<FileId>,
@@ -56,8 +58,9 @@ pub(super) struct RegisterPublisher {
 }
 
 impl RegisterPublisher {
-    pub fn new(machine_id: Option<MachineId>) -> Self {
+    pub fn new(machine_id: Option<MachineId>, grace_period: Duration) -> Self {
         Self {
+            grace_period: Some(grace_period),
             machine_id,
             machine_change_time: None,
             device_info: None,
@@ -126,6 +129,8 @@ impl RegisterPublisher {
             Some(Payload::DeviceInfo { .. }) => RegisterKey::DeviceInfo,
             Some(Payload::Machine { .. }) => RegisterKey::Machine,
             Some(Payload::Holdings(holdings)) => RegisterKey::HoldingsSlot(holdings.slot),
+            Some(Payload::GracePeriod { .. }) if is_authored_here => return self.grace_period = None,
+            Some(Payload::GracePeriod { .. }) => return self.schedule_full_publication(now),
             _ => return,
         };
         if is_authored_here {
@@ -196,6 +201,7 @@ impl RegisterPublisher {
         let mut entries = author.set_holdings(durability.copies.list_holdings(&core.log)).unwrap_or_default();
         entries.extend(self.device_info.clone().and_then(|info| author.set_device_info(info).ok()).unwrap_or_default());
         entries.extend(self.machine_id.and_then(|id| author.set_machine_id(id).ok()).unwrap_or_default());
+        entries.extend(self.grace_period.and_then(|period| author.set_grace_period(period).ok()).unwrap_or_default());
         entries
     }
 

@@ -79,10 +79,23 @@ impl Writer {
 
 /// Whether the user is told if no other device has an entry of `kind`. Shares have receipts instead.
 fn is_propagation_reported(kind: EntryKind) -> bool {
-    use EntryKind::{Abandon, Admit, DeviceInfo, Holdings, Invite, Loss, Machine, Offer, Rekey, Share, Withhold};
+    use EntryKind::{
+        Abandon, Admit, DeviceInfo, GracePeriod, Holdings, Invite, Loss, Machine, Offer, Rekey, Share, Withhold,
+    };
     !matches!(
         kind,
-        Offer | Abandon | Loss | Share | Invite | Admit | Rekey | Holdings | DeviceInfo | Machine | Withhold
+        Offer
+            | Abandon
+            | Loss
+            | Share
+            | Invite
+            | Admit
+            | Rekey
+            | Holdings
+            | DeviceInfo
+            | Machine
+            | Withhold
+            | GracePeriod
     )
 }
 

@@ -106,7 +106,7 @@ impl From<EntryKind> for EntryClass {
             | EntryKind::Loss
             | EntryKind::Unwatch
             | EntryKind::Withhold => EntryClass::Urgent,
-            EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
+            EntryKind::Holdings | EntryKind::GracePeriod | EntryKind::Unknown => EntryClass::Background,
         }
     }
 }

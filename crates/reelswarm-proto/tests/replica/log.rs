@@ -242,3 +242,15 @@ fn restarted_minority_notifies_waiting_requests_of_its_isolation() {
     assert_eq!(cluster.get_replica(0).get_sync_state(), SyncState::Ready);
     assert_eq!(cluster.get_process(0).notified_request_state, SyncState::Isolated);
 }
+
+#[test]
+fn grace_period_is_published_only_when_it_changes() {
+    let mut cluster = Cluster::new("aa", 21);
+    let (device_id, default_period) = (cluster.get_device_id(1), cluster.nodes[1].settings.grace_period);
+    for (grace_period, entry_count) in [(default_period, 0), (TIMEOUT, 1), (TIMEOUT, 1), (default_period, 2)] {
+        cluster.reconfigure_nodes([1], |node| node.settings.grace_period = grace_period);
+        cluster.advance_clock(Duration::from_secs(5));
+        assert_eq!(cluster.get_replica(0).log().get_grace_period(device_id), grace_period);
+        assert_eq!(cluster.count_entries(0, EntryKind::GracePeriod), entry_count);
+    }
+}
