@@ -29,8 +29,8 @@ Half of the devices suffice with the founder's, and so does any answer if only t
 
 The side with the quorum does not know the files that the other side has saved meanwhile, and cannot tell that side from sleeping
 laptops. It can remove all their holders, one command at a time. Refusing a second silent target would refuse the ordinary removal of
-two former editors, and admins would learn to pass `--force`. A removed device that runs uploads such a copy after the heal, if a
-current device has the entry.
+two former editors, and admins would learn to pass `--force`. I ran that with four devices against three. With both holders removed, their third
+member brought the entry after the heal, they uploaded their copies, and the admin fetched the file as an unconfirmed one. With all three removed, it had not arrived after 60 s.
 
 ## Cost
 

@@ -93,11 +93,18 @@ impl World {
         machine.disk.has_committed_copy(file_id) && machine.get_replica().may_serve(file_id)
     }
 
-    /// Whether, for each file that a target pins or can read, another device confirms a copy or has the key.
+    fn has_quorum(&self, admin_index: usize, answering_indexes: &[usize], target_indexes: &[usize]) -> bool {
+        let get_id = |&index: &usize| self.machines[index].device.device_id;
+        let answering_ids = answering_indexes.iter().filter(|&&index| index != admin_index).map(get_id).collect();
+        let synchronizer = self.machines[admin_index].get_replica().synchronizer();
+        synchronizer.has_removal_quorum(&answering_ids, &target_indexes.iter().map(get_id).collect(), get_id(&0))
+    }
+
+    /// Whether a quorum answers and, for each file that a target pins or can read, another device confirms a copy or has the key.
     fn is_removal_safe(&self, admin_index: usize, target_indexes: &[usize]) -> bool {
         let (log, mut others) =
             (self.machines[admin_index].get_replica().log(), self.list_answering_machines(admin_index));
-        let (is_connected, key_index) = (others.len() > 1, KeyHolderIndex::new(log));
+        let (has_quorum, key_index) = (self.has_quorum(admin_index, &others, target_indexes), KeyHolderIndex::new(log));
         others.retain(|index| !target_indexes.contains(index));
         let is_target = |device_id| target_indexes.contains(&self.find_machine(device_id));
         let keeps_copy = |file_id: FileId| {
@@ -112,7 +119,7 @@ impl World {
             !holders.iter().any(|index| target_indexes.contains(index))
                 || holders.iter().any(|index| others.contains(index))
         };
-        is_connected && log.iter_files(is_kept).all(|file| keeps_copy(file.file_id) && keeps_key(file.file_id))
+        has_quorum && log.iter_files(is_kept).all(|file| keeps_copy(file.file_id) && keeps_key(file.file_id))
     }
 
     /// Models one round of a removed machine's offers. A receiver accepts a file of which no device confirms a copy.
