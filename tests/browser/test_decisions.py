@@ -15,6 +15,21 @@ def list_sites(node: Node) -> list[str]:
     return sorted(device["site"] for member in node.run_json("members")["members"] for device in member["devices"])
 
 
+def stop_nodes(*nodes: Node) -> None:
+    for node in nodes:
+        node.process.terminate()
+        node.process.wait()
+
+
+def remove_bob_before_his_shares_arrive(admin: Node, relay: Node, file_count: int) -> None:
+    """Both nodes are stopped, and only `relay` has the `file_count` shares."""
+    admin.start_daemon()
+    wait_until(admin.get_state)
+    admin.run_json("remove", "bob", "--force")
+    relay.start_daemon()
+    wait_until(lambda: admin.is_ready() and admin.run_json("status")["unconfirmed_file_count"] == file_count)
+
+
 def test_kept_device_shows_the_devices_that_stay_with_it(group: Group, page: Page) -> None:
     alice, bob = group.start_node("alice"), group.start_node("bob", "first")
     add_device(group, add_device(group, bob, "second"), "third")
@@ -97,19 +112,12 @@ def test_rejection_shows_the_changes_of_admitted_devices_and_reports_its_effect(
     laptop = add_device(group, bob, "laptop")
     bob_id, laptop_id = (node.run_json("status")["device_id"] for node in (bob, laptop))
     wait_until(lambda: "laptop" in list_sites(alice))
-    alice.process.terminate()
-    alice.process.wait()
+    stop_nodes(alice)
     group.share_file(bob, "first.mov")
     group.share_file(laptop, "second.mov")
     wait_until(lambda: len(carol.list_file_names()) == 2)
-    for node in (bob, laptop, carol):
-        node.process.terminate()
-        node.process.wait()
-    alice.start_daemon()
-    wait_until(alice.get_state)
-    alice.run_json("remove", "bob", "--force")
-    carol.start_daemon()
-    wait_until(lambda: alice.is_ready() and alice.run_json("status")["unconfirmed_file_count"] == 2)
+    stop_nodes(bob, laptop, carol)
+    remove_bob_before_his_shares_arrive(alice, carol, 2)
 
     open_page(page, alice)
     press_keys(page, "4")
@@ -122,12 +130,6 @@ def test_rejection_shows_the_changes_of_admitted_devices_and_reports_its_effect(
     assert alice.list_file_names() == ["second.mov"]
 
 
-def stop_nodes(*nodes: Node) -> None:
-    for node in nodes:
-        node.process.terminate()
-        node.process.wait()
-
-
 def test_rejection_stops_at_a_share_that_arrived_while_its_dialog_was_open(group: Group, page: Page) -> None:
     alice, bob, carol, dan = (group.start_node(name) for name in ("alice", "bob", "carol", "dan"))
     stop_nodes(alice)
@@ -137,11 +139,7 @@ def test_rejection_stops_at_a_share_that_arrived_while_its_dialog_was_open(group
     group.share_file(bob, "second.mov")
     wait_until(lambda: len(dan.list_file_names()) == 2)
     stop_nodes(bob, dan)
-    alice.start_daemon()
-    wait_until(alice.get_state)
-    alice.run_json("remove", "bob", "--force")
-    carol.start_daemon()
-    wait_until(lambda: alice.is_ready() and alice.run_json("status")["unconfirmed_file_count"] == 1)
+    remove_bob_before_his_shares_arrive(alice, carol, 1)
 
     open_page(page, alice)
     press_keys(page, "4")
@@ -167,11 +165,7 @@ def test_confirmation_says_that_only_the_removed_device_has_the_share(group: Gro
     group.share_file(bob, "cut.mov")
     wait_until(lambda: carol.list_file_names() == ["cut.mov"])
     stop_nodes(bob, carol)
-    alice.start_daemon()
-    wait_until(alice.get_state)
-    alice.run_json("remove", "bob", "--force")
-    carol.start_daemon()
-    wait_until(lambda: alice.is_ready() and alice.run_json("status")["unconfirmed_file_count"] == 1)
+    remove_bob_before_his_shares_arrive(alice, carol, 1)
 
     open_page(page, alice)
     press_keys(page, "4")

@@ -14,9 +14,9 @@ so its receiver takes no other file from that device for 10 minutes.
 
 ## Fix
 
-Not fixed, and not tried. `answer_offer` could clear that record as soon as all pieces have arrived. The timeout stays,
-because the stall that it ends is worse.
+`answer_offer` clears that record as soon as all pieces have arrived. The record keeps an uploader from causing evictions without sending
+anything, and this one has sent the whole file. The timeout stays, because the stall that it ends is worse.
 
 ## Test
 
-`tests/scenarios/removal/xfail_failed_rescue_commit_does_not_block_other_uploads.py` is expected to fail.
+`tests/scenarios/removal/failed_rescue_commit_does_not_block_other_uploads.py`, which was an expected failure before.

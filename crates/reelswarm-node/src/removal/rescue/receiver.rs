@@ -104,11 +104,12 @@ async fn answer_offer(
     history.lock().unfinished_upload = Some((file_id, Instant::now()));
     run_step(stream.write_message(OfferReply::Accepted { file_id, first_index: import.next_index() })).await?;
     receive_pieces(&mut stream, &mut import).await?;
+    // The uploader has sent every piece, so a failure of this device must not hold up its other files.
+    history.lock().unfinished_upload = None;
     // An upload can take hours, in which an admin may reject the share or other devices may use up the limit.
     get_rescuable_size(&receiver.replica, file_id, stream.peer())
         .ok_or_else(|| NodeError::other(format!("the group no longer takes {file_id}")))?;
     run_commit(sizes[&file_id], import.commit_copy()).await?;
-    history.lock().unfinished_upload = None;
     tracing::info!(%file_id, peer = %stream.peer(), "stored a copy that a removed device uploaded");
     run_step(stream.write_message(())).await
 }
