@@ -51,3 +51,33 @@ def test_copy_without_an_output_is_marked_as_sealed(group: Group, page: Page, tm
     expect(get_file_rows(page)).to_have_count(2)
     expect(get_file_rows(page).filter(has_text="Sealed copy")).to_contain_text(["pinned.mov"])
     expect(get_file_rows(page).filter(has_text="Sealed copy")).to_have_count(1)
+
+
+def test_only_an_admin_is_offered_to_change_a_site(group: Group, page: Page) -> None:
+    alice, ben = group.start_node("alice"), group.start_node("ben")
+    open_page(page, alice)
+    press_keys(page, "4")
+    page.get_by_role("button", name="Add site…").click()
+    page.get_by_label("Site name").fill("<b>paris")
+    page.get_by_label("Networks, separated by commas").fill("10.2.0.0/16, 10.3.0.0/16")
+    press_keys(page, "Enter")
+    site = page.get_by_role("group", name="<b>paris")
+    site.get_by_role("button", name="Networks…").click()
+    page.get_by_label("Networks, separated by commas").fill("10.3.0.0/16")
+    press_keys(page, "Enter")
+    expect(site).to_contain_text("0 devices · 10.3.0.0/16 · unlimited")
+    for rate in ["1.5 Mbit/s", None]:
+        site.get_by_role("button", name="Limit…").click()
+        if rate:
+            page.get_by_label("Rate").last.fill(rate)
+        page.get_by_label("Times").fill("Sat 9:00-17:00" if rate else "Sun 9:00-17:00")
+        page.get_by_label("Time zone").fill("UTC")
+        press_keys(page, "Enter")
+        expect(site).to_contain_text("Sat 09:00-17:00 UTC" if rate else "Sun 09:00-17:00 UTC")
+    assert alice.run_json("site", "list")["sites"][0]["limit_bytes_per_second"] == 187_500
+
+    wait_until(lambda: ben.run_json("site", "list")["sites"][0]["schedule"] == "Sun 09:00-17:00")
+    open_page(page, ben)
+    press_keys(page, "4")
+    expect(site).to_contain_text("Sun 09:00-17:00 UTC")
+    expect(page.get_by_role("region", name="Sites").get_by_role("button")).to_have_count(0)

@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import lib
 
@@ -153,3 +154,30 @@ def restore_in_place(backup_path, data_path):
     lib.sh(f"cp {backup_path}/entries.redb {data_path}/")
     if "--snapshot" in sys.argv and os.path.exists(f"{backup_path}/commit-count"):
         lib.sh(f"cp {backup_path}/commit-count {data_path}/")
+
+
+def compute_peak_rate(receivers, action, window_seconds=5):
+    """Runs `action`, and returns the most bytes per second that `receivers` together received from other nodes."""
+    addresses = "{ " + ", ".join(node.ip for node in receivers) + " }"
+    rule = f"ip saddr != {addresses} ip daddr {addresses} counter"
+    lib.sh("nft -f -", f"table ip rates {{\n chain f {{\n type filter hook forward priority 0;\n {rule}\n }}\n}}\n")
+
+    def read_received_bytes():
+        return int(subprocess.check_output(["nft", "list", "table", "ip", "rates"]).split(b" bytes ")[1].split()[0])
+
+    with ThreadPoolExecutor(1) as pool:
+        future, samples = pool.submit(action), []
+        while not future.done():
+            start_time = time.monotonic()
+            samples.append((start_time, read_received_bytes(), time.monotonic()))
+            time.sleep(0.1)
+        future.result()
+    lib.sh("nft delete table ip rates")
+    rates = [
+        (end_bytes - start_bytes) / (end_time - start_time)
+        for start_time, start_bytes, _ in samples
+        for _, end_bytes, end_time in samples
+        if end_time - start_time >= window_seconds
+    ]
+    require(rates, f"the action took less than {window_seconds} s")
+    return max(rates)

@@ -60,6 +60,7 @@ pub enum EntryKind {
     Loss,
     Unwatch,
     GracePeriod,
+    Site,
     /// An entry of a later release.
     Unknown,
 }
@@ -92,6 +93,7 @@ impl EntryKind {
             Loss,
             Unwatch,
             GracePeriod,
+            Site,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }

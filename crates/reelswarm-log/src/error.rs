@@ -64,6 +64,8 @@ pub enum AuthorError {
     NoRestorableShare(FileId),
     #[error("the join request was signed for another inviting device or member")]
     WrongInviter,
+    #[error("another admin device has signed a site change with the highest possible version; remove that device")]
+    SiteVersionOverflow,
     #[error("every holdings slot of this device is full; unseed some files")]
     TooManyHoldings,
     #[error(

@@ -19,6 +19,7 @@ use crate::payload::{DeviceInfo, Payload, Role};
 use crate::postponed::{Delivery, PostponedPool};
 use crate::register::{Register, WriteOutcome, write_register};
 use crate::shards::ShardCache;
+use crate::sites::SiteTable;
 use crate::usage::{Account, Charge, UsageTable};
 use crate::withholding::WithholdingTable;
 use crate::{EntryId, EntryKind, FileChange, FileRef, GroupId, MachineId, MemberId, VerifiedEntry};
@@ -81,6 +82,7 @@ pub struct Log {
     pub(crate) invites: InviteTable,
     pub(crate) withholdings: WithholdingTable,
     pub(crate) losses: LossTable,
+    pub(crate) site_changes: SiteTable,
     /// Cached, because each share needs it and computing it visits every device.
     pub(crate) withheld_members: OnceLock<BTreeSet<MemberId>>,
     pub(crate) usage: UsageTable,
@@ -108,6 +110,7 @@ impl Log {
             invites: InviteTable::default(),
             withholdings: WithholdingTable::default(),
             losses: LossTable::default(),
+            site_changes: SiteTable::default(),
             withheld_members: OnceLock::new(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
@@ -153,7 +156,9 @@ impl Log {
         if let InsertOutcome::Applied(change) = &mut outcome {
             change.is_validity_changed |= self.membership.revalidate_entries();
             self.update_devices(change);
-            self.device_version += u64::from(!change.changed_devices.is_empty());
+            let may_change_sites =
+                change.is_validity_changed || change.added.iter().any(|entry| entry.kind() == EntryKind::Site);
+            self.device_version += u64::from(may_change_sites || !change.changed_devices.is_empty());
             if change.is_validity_changed {
                 self.shards = ShardCache::default();
                 self.files.invalidate_all_devices();
@@ -289,6 +294,10 @@ impl Log {
                 *value = (version, seconds).max(*value);
                 return true;
             }
+            Payload::Site(site_change) => {
+                self.site_changes.entry(entry.author()).or_default().push((entry.clone(), site_change));
+                return true;
+            }
             Payload::Preserve(encoding) => {
                 let preserved = VerifiedEntry::from_trusted_bytes(&encoding).expect("`decode_payload` has verified it");
                 self.files.preserve_entry(preserved, entry.author(), change);
@@ -351,7 +360,7 @@ impl Log {
         entries.into_iter().map(|(_, entry)| entry)
     }
 
-    /// Increases with each insertion that has [`LogChange::changed_devices`].
+    /// Increases with each insertion that has [`LogChange::changed_devices`] or may change [`Self::compute_sites`].
     pub fn device_version(&self) -> u64 {
         self.device_version
     }

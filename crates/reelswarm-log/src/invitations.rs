@@ -10,8 +10,8 @@ use crate::payload::{Invite, Role};
 use crate::register::{Register, WriteOutcome, write_register};
 use crate::{EntryId, Log, MAX_SURVIVORS, VerifiedEntry};
 
-/// A removed admin's invitation still replaces earlier ones, unless it could leave no higher version for later ones.
-const MAX_REMOVED_AUTHOR_VERSION: u64 = u64::MAX / 2;
+/// A removed admin's entry still replaces earlier ones, unless it could leave no higher version for later ones.
+pub(crate) const MAX_REMOVED_AUTHOR_VERSION: u64 = u64::MAX / 2;
 
 /// Among the survivors of a removal, states that they include the digest of each name that its target had invited.
 const INVITATIONS_MARKER: EntryId = EntryId::from_bytes([1; 32]);

@@ -34,6 +34,7 @@ mod ranges;
 mod register;
 mod retractions;
 mod shards;
+mod sites;
 mod snapshot;
 mod unconfirmed;
 mod usage;
@@ -62,6 +63,7 @@ pub use payload::{
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
+pub use sites::{MINUTES_PER_DAY, SiteAction, SiteChange, SiteLimit, Sites, WeeklySchedule};
 pub use snapshot::{FileMatch, FileSnapshot, are_names_equivalent};
 pub use unconfirmed::{Effect, UnconfirmedEffect};
 pub use usage::{Account, Charge};

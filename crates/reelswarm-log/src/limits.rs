@@ -57,6 +57,9 @@ pub const MAX_WITHHELD_MEMBERS: usize = 4096;
 /// Devices, and likewise entries, named by one `Finalize`.
 pub const MAX_FINALIZED_IDS: usize = 2048;
 
+/// Networks in one `Site` entry.
+pub const MAX_SITE_NETWORKS: usize = 256;
+
 /// Every file has at least this many pinned copies, whatever its entry asks for.
 pub const MIN_COPY_COUNT: u8 = 2;
 /// Bounds the storage that one share can claim from the group.

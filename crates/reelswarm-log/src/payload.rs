@@ -8,7 +8,7 @@ use reelswarm_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryError, EntryId, FileRef, GroupId, MachineId, MemberId, ShareRanges, TokenId};
+use crate::{EntryError, EntryId, FileRef, GroupId, MachineId, MemberId, ShareRanges, SiteChange, TokenId};
 
 const JOIN_REQUEST_CONTEXT: &str = "reelswarm v1 join request";
 
@@ -95,6 +95,7 @@ pub enum Payload {
         version: u64,
         seconds: u64,
     },
+    Site(SiteChange),
 }
 
 impl Payload {

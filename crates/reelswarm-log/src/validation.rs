@@ -17,7 +17,7 @@ pub(crate) fn check_field(is_valid: bool, field: &'static str, requirement: &'st
     is_valid.then_some(()).ok_or(EntryError::InvalidField { field, requirement })
 }
 
-fn check_label(field: &'static str, label: &str) -> Result<(), EntryError> {
+pub(crate) fn check_label(field: &'static str, label: &str) -> Result<(), EntryError> {
     check_length(field, label.len(), 1..=MAX_LABEL_BYTES)
 }
 
@@ -84,6 +84,7 @@ impl Payload {
             | Self::Invite(_)
             | Self::Unwatch { .. }
             | Self::GracePeriod { .. } => Ok(()),
+            Self::Site(change) => change.validate(),
             Self::Reject { suspension_ids, .. } => {
                 check_length("suspension list", suspension_ids.len(), 0..=MAX_SURVIVORS)
             }

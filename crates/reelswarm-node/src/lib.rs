@@ -28,6 +28,7 @@ pub mod retention;
 mod rpc;
 pub mod setup;
 pub mod sharing;
+mod sites;
 mod tasks;
 #[cfg(test)]
 mod test_node;

@@ -122,7 +122,7 @@ fn split_suffix<'a>(text: &'a str, suffixes: &[&str]) -> Option<(&'a str, &'a st
     })
 }
 
-fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Option<u64>, String> {
+pub(crate) fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Option<u64>, String> {
     if text.eq_ignore_ascii_case(UNLIMITED) { Ok(None) } else { parse(text).map(Some) }
 }
 

@@ -9,7 +9,7 @@ use reelswarm_node::api::messages::{LocalPath, Seconds};
 use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
-use crate::commands::{AutomationCommand, ServiceManager};
+use crate::commands::{AutomationCommand, ServiceManager, SiteCommand};
 
 const HELP_FOOTER: &str = "\
 FILE is a file ID, a unique prefix of one, or a unique name.
@@ -47,6 +47,9 @@ pub enum Command {
         /// Your member name
         #[arg(long, value_name = "MEMBER")]
         name: String,
+        /// The location of this device; devices on one LAN use the same name
+        #[arg(long)]
+        site: String,
         #[command(flatten)]
         network: NetworkArguments,
         /// Write the root key to this new file, on a removable drive, instead of the data directory
@@ -57,6 +60,9 @@ pub enum Command {
     Join {
         /// The output of `reelswarm invite`
         token: String,
+        /// The location of this device [default: the site whose declared network contains its address]
+        #[arg(long)]
+        site: Option<String>,
         #[command(flatten)]
         network: NetworkArguments,
     },
@@ -158,6 +164,9 @@ pub enum ClientCommand {
     Reshare(OwnFileArguments),
     /// List the members and their devices
     Members,
+    /// List the sites, or declare their networks and limits
+    #[command(subcommand)]
+    Site(SiteCommand),
     /// Create a single-use token for a new member or device
     Invite(InviteArguments),
     /// List or revoke this device's unused tokens
@@ -301,9 +310,6 @@ pub struct DemoArguments {
 
 #[derive(Args)]
 pub struct NetworkArguments {
-    /// The location of this device; devices on one LAN use the same name
-    #[arg(long)]
-    pub site: String,
     /// The address on which the daemon accepts other devices
     #[arg(long, value_name = "IP:PORT")]
     pub listen: SocketAddr,

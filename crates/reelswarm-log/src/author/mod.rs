@@ -9,6 +9,7 @@ mod invitations;
 mod membership;
 pub(crate) mod registers;
 mod removal;
+mod sites;
 mod watches;
 mod withholding;
 mod wraps;

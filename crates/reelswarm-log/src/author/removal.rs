@@ -271,6 +271,7 @@ fn can_survive(entry: &VerifiedEntry) -> bool {
             | Withhold
             | RevokeRetractions
             | Loss
+            | Site
             | Unknown
     )
 }

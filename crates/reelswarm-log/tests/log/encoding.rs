@@ -221,6 +221,24 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
         Payload::Loss { file_id, version: 1, is_lost: true },
         Payload::Unwatch { token: Digest::from_bytes([13; 32]) },
         Payload::GracePeriod { version: 0, seconds: 86_400 },
+        Payload::Site(SiteChange {
+            version: 300,
+            site: "london".into(),
+            action: SiteAction::AddNetworks(vec!["10.20.0.0/16".parse().unwrap(), "2001:db8::/32".parse().unwrap()]),
+        }),
+        Payload::Site(SiteChange {
+            version: 301,
+            site: "london".into(),
+            action: SiteAction::SetLimit(Some(SiteLimit {
+                bytes_per_second: 25_000_000.try_into().unwrap(),
+                schedule: Some(WeeklySchedule {
+                    weekdays: 0b1_1111,
+                    start_minute: 540,
+                    end_minute: 1140,
+                    time_zone: "Europe/London".into(),
+                }),
+            })),
+        }),
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

@@ -13,5 +13,6 @@ mod membership;
 mod naive_fold;
 mod owed_keys;
 mod removal;
+mod sites;
 mod support;
 mod versions;

@@ -13,12 +13,13 @@ use reelswarm_proto::sync::Presence;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::Admission;
+use super::{Admission, compute_token_id};
 use crate::blocking::run_blocking;
 use crate::data_directory::{ContactSelector, EntryList, list_credentials};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::{MAX_PRESENTED_ENTRY_COUNT, ReplicaHandle};
-use crate::rpc::{FindRedeemer, Join, Present, QueryReinstatement, RpcClient, RpcRouter};
+use crate::rpc::{FindRedeemer, FindSite, Join, Present, QueryReinstatement, RpcClient, RpcRouter};
+use crate::wall_clock::get_unix_seconds;
 
 /// Peers to which this device presents its chain at once. A skipped peer gets it after the next refusal.
 const MAX_CONCURRENT_PRESENTATION_COUNT: usize = 16;
@@ -35,6 +36,7 @@ const MAX_SMALL_GROUP_DEVICE_COUNT: usize = 12;
 impl Admission {
     pub(crate) fn add_handlers(&self, router: &mut RpcRouter) {
         router.add_handler(self, Self::answer_join);
+        router.add_handler(self, async |this, _, request: FindSite| this.find_site(request));
         router.add_handler(self, async |this, peer, Present(entries)| this.accept_credentials(peer, entries).await);
         router.add_handler(self, async |this, peer, FindRedeemer(token_id)| this.find_redeemer_chain(peer, token_id));
         router.add_handler(&self.replica, async |replica, peer, _: QueryReinstatement| {
@@ -49,6 +51,12 @@ impl Admission {
         }
         self.admit_joiner(&secret, *request).await?;
         Ok(self.select_join_contacts(peer, &site))
+    }
+
+    fn find_site(&self, FindSite { secret, invitation, addresses }: FindSite) -> Result<Option<String>, NodeError> {
+        self.state.invitations.lock().check_expiry(compute_token_id(&secret, &invitation), get_unix_seconds())?;
+        let sites = self.replica.read_log(Log::compute_sites);
+        Ok(addresses.into_iter().find_map(|address| sites.find_site(address)).map(str::to_owned))
     }
 
     fn select_join_contacts(&self, joiner: DeviceId, site: &str) -> EntryList {

@@ -5,6 +5,7 @@ use reelswarm_log::{GroupId, Invitation};
 use serde::{Deserialize, Serialize};
 
 use crate::data_directory::Record;
+use crate::error::{ErrorKind, NodeError};
 use crate::rpc::TokenSecret;
 
 #[derive(Serialize, Deserialize)]
@@ -15,6 +16,16 @@ pub(crate) struct Token {
     pub inviter_addresses: Vec<String>,
     pub invitation: Invitation,
     pub secret: TokenSecret,
+}
+
+impl Token {
+    pub fn parse_argument(text: &str) -> Result<Self, NodeError> {
+        Self::decode_text(text).map_err(|error| {
+            let message =
+                format!("the token is invalid: {error}. Copy the whole token that `reelswarm invite` printed");
+            NodeError::new(ErrorKind::Usage, message)
+        })
+    }
 }
 
 impl Record for Token {

@@ -14,6 +14,7 @@ mod metrics;
 mod playback;
 mod routes;
 mod search;
+pub mod site_messages;
 mod socket;
 mod status;
 mod tcp_server;

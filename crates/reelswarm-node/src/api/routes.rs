@@ -14,11 +14,12 @@ use super::Services;
 use super::context::RequestContext;
 use super::fleet_messages::{FleetReport, GetFleet, RecoverableList};
 use super::handlers::{
-    automation, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, storage,
+    automation, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, sites, storage,
     web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
+use super::site_messages::{AddSiteNetworks, LimitSite, ListSites, RemoveSiteNetworks, Site, SiteList};
 use super::status::NodeStatus;
 use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::admission::{Invitation, UnusedInvitation};
@@ -138,6 +139,10 @@ define_routes! {
     POST "/v1/reject"        RejectEntries    => Change<DecisionOutcome>,   membership::reject_entries, BestEffort;
     GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
     POST "/v1/restore"       RestoreFile      => Change<FileReference>,     membership::restore_file, BestEffort;
+    GET  "/v1/sites"         ListSites        => SiteList,                  sites::list_sites;
+    POST "/v1/sites/add"     AddSiteNetworks  => Change<Site>,              sites::add_networks, BestEffort;
+    POST "/v1/sites/remove"  RemoveSiteNetworks => Change<Site>,            sites::remove_networks, BestEffort;
+    POST "/v1/sites/limit"   LimitSite        => Change<Site>,              sites::limit_site, BestEffort;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page, Local;
     GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory, Local;
     GET  "/v1/delivery"      GetDelivery      => Delivery,                  reports::get_delivery;

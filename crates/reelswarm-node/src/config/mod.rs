@@ -204,13 +204,16 @@ fn describe_error(text: &str, error: &toml::de::Error) -> String {
 }
 
 fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
-    deserialize_text(deserializer, |site| {
-        if site.is_empty() || site.len() > MAX_LABEL_BYTES || site.contains(char::is_control) {
-            return Err(format!("site {site:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"));
-        }
-        // Names that look equal must not form two sites.
-        Ok(quantity::normalize_whitespace(site))
-    })
+    deserialize_text(deserializer, parse_site_name)
+}
+
+pub(crate) fn parse_site_name(text: &str) -> Result<String, String> {
+    let site = text.trim();
+    if site.is_empty() || site.len() > MAX_LABEL_BYTES || site.contains(char::is_control) {
+        return Err(format!("site {site:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"));
+    }
+    // Names that look equal must not form two sites.
+    Ok(quantity::normalize_whitespace(site))
 }
 
 fn deserialize_machine_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {

@@ -153,6 +153,17 @@ impl Fleet {
         list_devices().map(|outdated| outdated.device).collect()
     }
 
+    /// Asks the devices, since one that was upgraded may not have connected yet.
+    pub async fn query_versions(&self, device_ids: Vec<DeviceId>) {
+        probe_devices(self, device_ids).await;
+    }
+
+    /// Returns `None` if the device has neither connected nor answered.
+    pub fn get_wire_version(&self, device_id: DeviceId) -> Option<u16> {
+        let Shared { replica, transport, .. } = &*self.0;
+        replica.read_log(|log| versions::get_wire_version(log, transport, replica.device_id(), device_id))
+    }
+
     fn is_admin(&self) -> bool {
         self.0.replica.is_admin(self.0.replica.device_id())
     }

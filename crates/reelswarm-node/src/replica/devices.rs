@@ -56,4 +56,8 @@ impl PeerDirectory for ReplicaHandle {
             remote_site: (info.site != self.0.site).then(|| info.site.clone()),
         })
     }
+
+    fn get_site_limit(&self) -> Option<std::num::NonZeroU64> {
+        self.get_group_view().get_site_limit()
+    }
 }

@@ -1,11 +1,14 @@
 //! What the data path reads of the log. It never waits for the replica's lock, which a query or a bulk load can hold.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{DeviceInfo, Log};
+use reelswarm_log::{DeviceInfo, Log, SiteLimit};
 use reelswarm_proto::replica::Replica;
 use reelswarm_proto::sync::Presence;
+
+use crate::sites::get_active_rate;
 
 /// An immutable snapshot of the current devices, with their sites and addresses.
 pub struct GroupView {
@@ -14,13 +17,20 @@ pub struct GroupView {
     own_id: DeviceId,
     /// From the configuration. The log lags behind it until the first reconciliation.
     own_site: String,
+    site_limit: Option<SiteLimit>,
     devices: BTreeMap<DeviceId, Option<DeviceInfo>>,
 }
 
 impl GroupView {
     pub(crate) fn new(log: &Log, own_id: DeviceId, own_site: &str) -> Self {
         let devices = log.iter_current_device_ids().map(|id| (id, log.get_device_info(id).cloned())).collect();
-        Self { version: log.device_version(), own_id, own_site: own_site.to_owned(), devices }
+        let site_limit = log.compute_sites().limits.remove(own_site);
+        Self { version: log.device_version(), own_id, own_site: own_site.to_owned(), site_limit, devices }
+    }
+
+    /// Returns the limit of this device's site that applies now, in bytes per second.
+    pub fn get_site_limit(&self) -> Option<NonZeroU64> {
+        get_active_rate(self.site_limit.as_ref()?)
     }
 
     pub fn own_site(&self) -> &str {

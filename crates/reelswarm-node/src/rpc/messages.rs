@@ -4,11 +4,12 @@
 
 use std::any::TypeId;
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileRef;
-use reelswarm_log::{JoinRequest, TokenId};
+use reelswarm_log::{Invitation, JoinRequest, TokenId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +110,7 @@ define_messages! {
     ReportInventory(request: ReportInventory),
     AnnounceRemoval(request: AnnounceRemoval),
     QueryWitness(request: QueryWitness),
+    FindSite(request: FindSite),
 }
 
 impl Record for GuestMessage {
@@ -134,6 +136,19 @@ pub(crate) struct Join {
 impl Request for Join {
     /// The joiner's admission chain and its contacts.
     type Reply = EntryList;
+    const ACCESS: Access = Access::Anyone;
+}
+
+/// Asks for the site of the first of `addresses` that is in a declared network. It needs a token, and does not redeem it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindSite {
+    pub secret: TokenSecret,
+    pub invitation: Invitation,
+    pub addresses: Vec<IpAddr>,
+}
+
+impl Request for FindSite {
+    type Reply = Option<String>;
     const ACCESS: Access = Access::Anyone;
 }
 

@@ -13,8 +13,8 @@ mod survey;
 
 pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
 pub(crate) use self::messages::{
-    AnnounceRemoval, FindRedeemer, Join, Ping, Present, QueryCopies, QueryHealth, QueryInventory, QueryReinstatement,
-    QueryWitness, ReportInventory, RetentionRequest, TokenSecret,
+    AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryHealth, QueryInventory,
+    QueryReinstatement, QueryWitness, ReportInventory, RetentionRequest, TokenSecret,
 };
 #[cfg(test)]
 pub(crate) use self::messages::{GuestMessage, GuestReply, Reply};

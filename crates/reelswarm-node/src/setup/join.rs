@@ -6,7 +6,7 @@ use super::pending::PendingSetup;
 use super::{Enrollment, NetworkOptions};
 use crate::admission::{Token, compute_token_id};
 use crate::data_directory::{DataDirectory, DeviceIdentity, Record, save_contacts};
-use crate::error::{ErrorKind, NodeError};
+use crate::error::NodeError;
 use crate::rpc::{Join, Present, RpcError, dial_and_request};
 
 /// A joiner that learns of at most this many devices gives its address to the inviter at once. Otherwise the first few
@@ -23,21 +23,11 @@ pub fn find_enrollment(directory: &DataDirectory, token: &str) -> Option<Enrollm
 
 /// Redeems `token` at the inviting device. After a failure, the same call can be repeated with the same `directory`.
 pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptions) -> Result<Enrollment, NodeError> {
-    let token = Token::decode_text(token).map_err(|error| {
-        let message = format!("the token is invalid: {error}. Copy the whole token that `reelswarm invite` printed");
-        NodeError::new(ErrorKind::Usage, message)
-    })?;
+    let token = Token::parse_argument(token)?;
     let setup = PendingSetup::begin(directory, network, &token.secret)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?;
     let (signing_key, addresses) = (&setup.signing_key, &token.inviter_addresses);
-    let describe_error = |error| match error {
-        RpcError::Refused(error) => error,
-        error => NodeError::other(format!(
-            "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable, then \
-             run the same command again",
-            addresses.join(", ")
-        )),
-    };
+    let describe_error = |error| describe_rpc_error(error, addresses);
     let send_address = |message: Present| {
         runtime.block_on(dial_and_request(signing_key, token.inviter, addresses, message)).map_err(describe_error)
     };
@@ -60,6 +50,17 @@ pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptio
         tracing::debug!(%error, "the address will be published when the daemon starts");
     }
     setup.commit(&log)
+}
+
+pub(super) fn describe_rpc_error(error: RpcError, inviter_addresses: &[String]) -> NodeError {
+    match error {
+        RpcError::Refused(error) => error,
+        error => NodeError::other(format!(
+            "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable, then \
+             run the same command again",
+            inviter_addresses.join(", ")
+        )),
+    }
 }
 
 fn build_address_message(setup: &PendingSetup, log: &Log) -> Result<Present, NodeError> {

@@ -5,6 +5,7 @@
 mod join;
 mod pending;
 mod root_key;
+mod site_selection;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ pub use self::join::{find_enrollment, join_group};
 use self::pending::PendingSetup;
 pub(crate) use self::pending::delete_setup_seed;
 pub use self::root_key::{back_up_root_key, restore_root_key};
+pub use self::site_selection::select_site;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 

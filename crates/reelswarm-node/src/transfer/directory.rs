@@ -69,6 +69,10 @@ impl SwarmDirectory for LogDirectory {
 
     fn get_traffic_limits(&self) -> TrafficLimits {
         let limits = self.transport.get_rate_limits();
-        TrafficLimits { lan: limits.lan_bytes_per_second, wan: limits.wan_bytes_per_second, site: None }
+        TrafficLimits {
+            lan: limits.lan_bytes_per_second,
+            wan: limits.wan_bytes_per_second,
+            site: self.replica.get_group_view().get_site_limit(),
+        }
     }
 }

@@ -64,6 +64,10 @@ pub trait PeerDirectory: Send + Sync + 'static {
     fn is_current(&self, peer: DeviceId) -> bool;
     /// Returns `None` if the site and addresses of `peer` are unknown.
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation>;
+    /// Returns the limit of this device's site that applies now, in bytes per second.
+    fn get_site_limit(&self) -> Option<std::num::NonZeroU64> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -81,8 +81,20 @@ impl RateLimiters {
     }
 
     pub async fn wait_for_budget(&self, is_same_site: bool, direction: Direction, byte_count: usize) {
+        self.wait_for_capped_budget(is_same_site, direction, byte_count, None).await;
+    }
+
+    /// Also stays below `max_rate`, in bytes per second.
+    pub async fn wait_for_capped_budget(
+        &self,
+        is_same_site: bool,
+        direction: Direction,
+        byte_count: usize,
+        max_rate: Option<NonZeroU64>,
+    ) {
         let limits = *self.limits.lock();
         let limit = if is_same_site { limits.lan_bytes_per_second } else { limits.wan_bytes_per_second };
+        let limit = limit.into_iter().chain(max_rate).min();
         let Some(tokens_per_second) = limit.map(NonZeroU64::get) else { return };
         let rate = Rate { burst_tokens: tokens_per_second / BURSTS_PER_SECOND, tokens_per_second };
         let slice_bytes = MIN_SLICE_BYTES.max(tokens_per_second / 1000);

@@ -52,7 +52,7 @@ impl UploadStream {
     }
 
     pub async fn write_piece(&mut self, signature: Signature, ciphertext: &[u8]) -> io::Result<()> {
-        self.shared.rate_limiters.wait_for_budget(self.is_same_site, Direction::Send, ciphertext.len()).await;
+        self.wait_for_budget(Direction::Send, ciphertext.len()).await;
         self.shared.sent_bytes.pieces.fetch_add(ciphertext.len() as u64, Ordering::Relaxed);
         self.write_message(signature).await?;
         write_frame(&mut self.stream, FrameKind::PiecePayload, ciphertext).await
@@ -63,7 +63,13 @@ impl UploadStream {
         let signature = self.read_message().await?;
         let ciphertext = read_piece_payload(&mut self.stream, || ()).await?;
         self.shared.received_bytes.pieces.fetch_add(ciphertext.len() as u64, Ordering::Relaxed);
-        self.shared.rate_limiters.wait_for_budget(self.is_same_site, Direction::Receive, ciphertext.len()).await;
+        self.wait_for_budget(Direction::Receive, ciphertext.len()).await;
         Ok((signature, ciphertext))
+    }
+
+    /// These pieces bypass the swarm, so the site's limit applies to those of each device separately.
+    async fn wait_for_budget(&self, direction: Direction, byte_count: usize) {
+        let site_limit = self.shared.directory.get_site_limit().filter(|_| !self.is_same_site);
+        self.shared.rate_limiters.wait_for_capped_budget(self.is_same_site, direction, byte_count, site_limit).await;
     }
 }

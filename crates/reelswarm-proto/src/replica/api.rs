@@ -105,6 +105,7 @@ pub enum Command {
         file_id: FileId,
         root_key: Option<Arc<SigningKey>>,
     },
+    ChangeSite(reelswarm_log::SiteChange),
     /// Publishes that this device has removed that generation of a watch.
     RemoveWatch {
         rule_id: String,

@@ -145,6 +145,7 @@ impl Replica {
             Command::RestoreShare { file_id, root_key } => {
                 attach_root_key(author, root_key.as_deref()).restore_share(file_id)?
             }
+            Command::ChangeSite(change) => author.change_site(change)?,
             Command::RemoveWatch { rule_id, generation } => author.remove_watch(&rule_id, generation)?,
             Command::SetDeviceInfo(info) => {
                 self.registers.set_device_info(info.clone());

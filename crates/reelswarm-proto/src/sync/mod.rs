@@ -105,6 +105,7 @@ impl From<EntryKind> for EntryClass {
             | EntryKind::RevokeRetractions
             | EntryKind::Loss
             | EntryKind::Unwatch
+            | EntryKind::Site
             | EntryKind::Withhold => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::GracePeriod | EntryKind::Unknown => EntryClass::Background,
         }

@@ -16,6 +16,7 @@ mod removal;
 mod reports;
 mod setup;
 mod sharing;
+mod sites;
 mod storage;
 mod web_page;
 
@@ -27,6 +28,7 @@ use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
 pub use self::automation::AutomationCommand;
 pub use self::installation::ServiceManager;
+pub use self::sites::SiteCommand;
 use crate::arguments::{ClientCommand, Command, InvitationsCommand, SharesCommand};
 use crate::output::{Failure, Format, print_diagnostic};
 use crate::session::Session;
@@ -39,10 +41,10 @@ type CommandResult = Result<(), Failure>;
 pub fn run_command(command: Command, directory: DataDirectory, format: Format, is_offline: bool) -> CommandResult {
     match command {
         Command::Demo(arguments) => run_future(demo::run_demo(arguments, format)),
-        Command::Init { group, name, network, root_key } => {
-            setup::init_group(&directory, &group, &name, network, root_key.as_deref(), format)
+        Command::Init { group, name, site, network, root_key } => {
+            setup::init_group(&directory, &group, &name, network.into_options(site), root_key.as_deref(), format)
         }
-        Command::Join { token, network } => setup::join_group(&directory, &token, network, format),
+        Command::Join { token, site, network } => setup::join_group(&directory, &token, site, network, format),
         Command::Daemon(arguments) => setup::run_daemon(&directory, &arguments, format),
         Command::RootKey(command) => setup::run_root_key_command(&directory, command, format),
         Command::Config => run_future(setup::print_config(&directory, format)),
@@ -111,6 +113,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Retract { selector, yes } => own_files::retract_files(session, selector, yes).await,
         ClientCommand::Reshare(selector) => own_files::reshare_files(session, selector).await,
         ClientCommand::Members => membership::list_members(session).await,
+        ClientCommand::Site(command) => sites::run_command(session, command).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
         ClientCommand::Invitations { command: None } => membership::list_invitations(session).await,
         ClientCommand::Invitations { command: Some(InvitationsCommand::Revoke { id }) } => {

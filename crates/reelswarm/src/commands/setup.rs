@@ -25,9 +25,9 @@ const CONFIG_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// While stderr is blocked, further lines are dropped.
 const MAX_BUFFERED_LOG_LINE_COUNT: usize = 10_000;
 
-impl From<NetworkArguments> for NetworkOptions {
-    fn from(NetworkArguments { site, listen, advertise }: NetworkArguments) -> Self {
-        Self { site, listen, advertise }
+impl NetworkArguments {
+    pub(super) fn into_options(self, site: String) -> NetworkOptions {
+        NetworkOptions { site, listen: self.listen, advertise: self.advertise }
     }
 }
 
@@ -35,11 +35,11 @@ pub fn init_group(
     directory: &DataDirectory,
     group_name: &str,
     member_name: &str,
-    network: NetworkArguments,
+    network: NetworkOptions,
     root_key_path: Option<&Path>,
     format: Format,
 ) -> CommandResult {
-    let enrollment = setup::init_group(directory, group_name, member_name, &network.into(), root_key_path)?;
+    let enrollment = setup::init_group(directory, group_name, member_name, &network, root_key_path)?;
     let root_key_advice = match root_key_path {
         Some(path) => format!("Keep {path:?} offline, with a second copy."),
         None => "Move it off this machine with `reelswarm root-key backup --output PATH --delete-original`.".to_owned(),
@@ -51,17 +51,31 @@ pub fn init_group(
     format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, &summary))
 }
 
-pub fn join_group(directory: &DataDirectory, token: &str, network: NetworkArguments, format: Format) -> CommandResult {
+pub fn join_group(
+    directory: &DataDirectory,
+    token: &str,
+    site: Option<String>,
+    network: NetworkArguments,
+    format: Format,
+) -> CommandResult {
     let (enrollment, summary) = match setup::find_enrollment(directory, token) {
         Some(enrollment) => {
-            (enrollment, "This device has already joined with this token. Its config.toml is unchanged.")
+            (enrollment, "This device has already joined with this token. Its config.toml is unchanged.".to_owned())
         }
-        None => (
-            setup::join_group(directory, token, &network.into())?,
-            "Joined the group. Run `reelswarm daemon` to connect this device.",
-        ),
+        None => {
+            let notice = "Run `reelswarm daemon` to connect this device.";
+            let (site, summary) = match site {
+                Some(site) => (site, format!("Joined the group. {notice}")),
+                None => {
+                    let site = setup::select_site(token, network.listen, network.advertise.as_deref())?;
+                    let summary = format!("Joined the group in site {site:?}. {notice}");
+                    (site, summary)
+                }
+            };
+            (setup::join_group(directory, token, &network.into_options(site))?, summary)
+        }
     };
-    format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, summary))
+    format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, &summary))
 }
 
 fn render_enrollment(directory: &DataDirectory, enrollment: &Enrollment, summary: &str) -> String {

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::data_directory::{ChangeTime, Record};
 use crate::error::{ErrorKind, NodeError};
 
+const UNKNOWN_TOKEN_REASON: &str = "is unknown to the inviting device, or was revoked";
+const EXPIRED_TOKEN_REASON: &str = "has expired";
 /// Unused tokens of one device: enough to provision the largest supported group at once, in under 2 MB.
 const MAX_INVITATION_COUNT: usize = 10_000;
 const KEY_PREFIX: &[u8] = b"invitation/";
@@ -85,6 +87,15 @@ impl InvitationTable {
         self.build_batch([token_id])
     }
 
+    /// Also accepts a redeemed token, whose joiner may repeat its command.
+    pub(crate) fn check_expiry(&self, token_id: TokenId, now: u64) -> Result<(), NodeError> {
+        match self.0.get(&token_id) {
+            None => Err(refuse_token(UNKNOWN_TOKEN_REASON)),
+            Some(record) if now > record.expires_at => Err(refuse_token(EXPIRED_TOKEN_REASON)),
+            Some(_) => Ok(()),
+        }
+    }
+
     /// `marker_time` is the present ctime of the token's marker.
     pub(crate) fn check_token(
         &mut self,
@@ -97,9 +108,9 @@ impl InvitationTable {
             !record.is_from_this_run && record.redeemed_by.is_none() && marker_time != Some(record.marker_time)
         };
         Err(refuse_token(match self.0.get_mut(&token_id) {
-            None => "is unknown to the inviting device, or was revoked",
+            None => UNKNOWN_TOKEN_REASON,
             Some(record) if record.redeemed_by.is_some_and(|device_id| device_id != joiner) => "was already used",
-            Some(record) if now > record.expires_at => "has expired",
+            Some(record) if now > record.expires_at => EXPIRED_TOKEN_REASON,
             Some(record) if is_restored(record) => {
                 "may have been used, because the inviting device's data directory was restored or copied since"
             }

@@ -10,6 +10,7 @@ pub(super) mod queries;
 pub(super) mod reading;
 pub(super) mod reports;
 pub(super) mod sharing;
+pub(super) mod sites;
 pub(super) mod storage;
 pub(super) mod web_page;
 

@@ -39,6 +39,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/views/members.js",
     "/scripts/views/removal.js",
     "/scripts/views/unconfirmed.js",
+    "/scripts/views/sites.js",
     "/scripts/views/subscriptions.js",
     "/scripts/views/transfers.js",
     "/scripts/virtual-list.js",

@@ -23,6 +23,7 @@ import {
 } from "../widgets.js";
 import { createAccessCache } from "./file-access.js";
 import { openRemoval } from "./removal.js";
+import { renderSitesCard } from "./sites.js";
 import { countEffects, renderUnconfirmedCard } from "./unconfirmed.js";
 
 const ROLES = { member: "Member", admin: "Admin (needs the root key)" };
@@ -31,6 +32,8 @@ const LIFETIME_OPTIONS = [
   [3600, "1 hour"],
   [604_800, "7 days"],
 ];
+/** A change of a site does not change the index. */
+const RELOAD_INTERVAL_MS = 10_000;
 
 const content = createElement("div.cards");
 const filterInput = createInput({
@@ -46,14 +49,17 @@ const inviteButton = createButton("Invite member…", openMemberInvitation, {
 });
 let members = [];
 let voidedFiles = [];
+let sites = [];
 let loadedIndexVersion = 0;
+let loadTimeMs = 0;
 const { loadAccess, getAccess } = createAccessCache(() => voidedFiles.slice(0, MAX_CARD_ROW_COUNT), renderMembers);
 
 const refreshView = coalesceCalls(async () => {
-  if (loadedIndexVersion !== state.indexVersion) {
-    loadedIndexVersion = state.indexVersion;
+  if (loadedIndexVersion !== state.indexVersion || Date.now() > loadTimeMs + RELOAD_INTERVAL_MS) {
+    [loadedIndexVersion, loadTimeMs] = [state.indexVersion, Date.now()];
     inviteButton.hidden = !state.status.is_admin;
-    [{ members }, { files: voidedFiles }] = await Promise.all([getJson("members"), getJson("voided")]);
+    const replies = await Promise.all(["members", "voided", "sites"].map((route) => getJson(route)));
+    [{ members }, { files: voidedFiles }, { sites }] = replies;
     loadAccess();
   }
   renderMembers();
@@ -68,6 +74,7 @@ function renderMembers() {
     renderUnconfirmedCard(),
     voidedFiles.length > 0 && createCard("Voided shares", createCardRows(voidedFiles, renderVoidedFile)),
     createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)),
+    renderSitesCard(sites),
   );
 }
 
