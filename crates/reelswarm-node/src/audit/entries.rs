@@ -2,36 +2,39 @@
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{Log, LogChange, Payload, RemovalTarget, Role, VerifiedEntry};
+use reelswarm_proto::replica::Replica;
 
 use super::{AuditAction, AuditRecord};
+use crate::catalog::{find_file_name, read_entry_name};
 
 pub(super) fn build_record(
-    log: &Log,
+    replica: &Replica,
     recorded_at: u64,
     action: AuditAction,
     device_id: DeviceId,
     file_id: Option<FileId>,
 ) -> AuditRecord {
-    let member = log.get_device(device_id).map(|device| device.member_name.to_owned());
-    let file_name = file_id.and_then(|file_id| log.get_file(file_id)).map(|file| file.description.name);
+    let member = replica.log().get_device(device_id).map(|device| device.member_name.to_owned());
+    let file_name = file_id.and_then(|file_id| find_file_name(replica, file_id));
     AuditRecord { recorded_at, action, member, device_id, file_id, file_name, detail: String::new() }
 }
 
-pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -> Vec<AuditRecord> {
+pub(super) fn describe_change(replica: &Replica, change: &LogChange, recorded_at: u64) -> Vec<AuditRecord> {
+    let log = replica.log();
     let mut records = Vec::new();
     for entry in &change.added {
         let mut add_record = |action, file: Option<(FileId, Option<String>)>, detail| {
             let (file_id, file_name) = file.unzip();
-            let record = build_record(log, recorded_at, action, entry.author(), None);
+            let record = build_record(replica, recorded_at, action, entry.author(), None);
             records.push(AuditRecord { file_id, file_name: file_name.flatten(), detail, ..record });
         };
         match entry.decode_payload() {
             Some(Payload::Share { file_id, description, .. }) => {
                 let detail = format!("{} bytes", description.size_bytes);
-                add_record(AuditAction::Share, Some((file_id, Some(description.name))), detail);
+                add_record(AuditAction::Share, Some((file_id, read_entry_name(entry))), detail);
             }
             Some(Payload::Grant { file_id, .. }) if is_from_sharer(log, entry, file_id) => {
-                add_record(AuditAction::Reshare, Some((file_id, find_name(log, change, file_id))), String::new());
+                add_record(AuditAction::Reshare, Some((file_id, find_name(replica, change, file_id))), String::new());
             }
             Some(Payload::Admit(admit)) => {
                 if let Some(detail) = describe_device(log, admit.request.device_id) {
@@ -49,10 +52,11 @@ pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -
         }
     }
     for retraction in &change.retractions {
-        let record = build_record(log, recorded_at, AuditAction::Retract, retraction.author, Some(retraction.file_id));
+        let record =
+            build_record(replica, recorded_at, AuditAction::Retract, retraction.author, Some(retraction.file_id));
         let is_retracted = log.get_file_state(retraction.file_id).is_retracted();
         records.extend(
-            is_retracted.then(|| AuditRecord { file_name: find_name(log, change, retraction.file_id), ..record }),
+            is_retracted.then(|| AuditRecord { file_name: find_name(replica, change, retraction.file_id), ..record }),
         );
     }
     records
@@ -81,8 +85,7 @@ fn describe_device(log: &Log, device_id: DeviceId) -> Option<String> {
 }
 
 /// A retraction compacts the entries that have the name.
-fn find_name(log: &Log, change: &LogChange, file_id: FileId) -> Option<String> {
+fn find_name(replica: &Replica, change: &LogChange, file_id: FileId) -> Option<String> {
     let mut dropped_entries = change.dropped.iter().filter(|entry| entry.file_id() == Some(file_id));
-    let description = dropped_entries.find_map(VerifiedEntry::describe_file).map(|(description, _)| description);
-    description.or_else(|| Some(log.get_file(file_id)?.description)).map(|description| description.name)
+    dropped_entries.find_map(read_entry_name).or_else(|| find_file_name(replica, file_id))
 }

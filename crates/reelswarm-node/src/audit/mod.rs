@@ -142,9 +142,9 @@ impl AuditLog {
         }
         let records = events.into_iter().flat_map(|(recorded_at, event)| {
             self.replica.read_replica(|replica| match event {
-                Event::LogChange(change) => describe_change(replica.log(), &change, recorded_at),
+                Event::LogChange(change) => describe_change(replica, &change, recorded_at),
                 Event::Local { action, file_id, detail } => {
-                    let record = build_record(replica.log(), recorded_at, action, replica.device_id(), file_id);
+                    let record = build_record(replica, recorded_at, action, replica.device_id(), file_id);
                     vec![AuditRecord { detail, ..record }]
                 }
             })

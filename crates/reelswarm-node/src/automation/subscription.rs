@@ -10,14 +10,14 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
-use reelswarm_log::{File, FileState, MemberId, ShareRange, ShareRanges};
+use reelswarm_log::{FileState, MemberId, ShareRange, ShareRanges};
 use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
 use super::table::{Rule, RuleContext};
 use super::{Environment, RuleDetails};
 use crate::blocking::run_blocking;
-use crate::catalog::{SharerCount, count_by_sharer};
+use crate::catalog::{CatalogFile, SharerCount, count_by_sharer, find_file};
 use crate::config::Subscription;
 use crate::data_directory::{describe_io_error, encode_json_record};
 use crate::error::{ErrorKind, NodeError};
@@ -178,12 +178,12 @@ impl Subscription {
         Ok(jobs)
     }
 
-    fn build_filter(&self, sharer_id: Option<MemberId>) -> impl Fn(&File) -> bool + Send + Sync + use<> {
+    fn build_filter(&self, sharer_id: Option<MemberId>) -> impl Fn(&CatalogFile) -> bool + Send + Sync + use<> {
         let (tags, pattern) = (self.tag.as_ref().map(|list| TagFilter::new(list.as_str())), self.pattern.clone());
-        move |file: &File| {
+        move |file: &CatalogFile| {
             sharer_id.is_none_or(|expected| file.sharer == expected)
-                && tags.as_ref().is_none_or(|tags| tags.is_match(&file.description.tags))
-                && pattern.as_ref().is_none_or(|pattern| pattern.is_match(&file.description.name))
+                && tags.as_ref().is_none_or(|tags| tags.is_match(&file.tags))
+                && pattern.as_ref().is_none_or(|pattern| pattern.is_match(&file.name))
         }
     }
 
@@ -210,8 +210,8 @@ impl Subscription {
         {
             // Release 0.1.0 read a comma as part of a tag. The files that match only now exist already.
             let filter = self.build_filter(state.sharer_id);
-            let is_added_match = move |file: &File| {
-                file.state.is_listed() && filter(file) && !file.description.tags.iter().any(|tag| list.is_match(tag))
+            let is_added_match = move |file: &CatalogFile| {
+                file.state.is_listed() && filter(file) && !file.tags.iter().any(|tag| list.is_match(tag))
             };
             state.handled_ids.extend(scan_index(catalog.replica(), is_added_match).await?);
         }
@@ -231,7 +231,7 @@ impl Subscription {
 
 pub(super) async fn scan_index(
     replica: &ReplicaHandle,
-    filter: impl Fn(&File) -> bool + Send + 'static,
+    filter: impl Fn(&CatalogFile) -> bool + Send + 'static,
 ) -> Result<BTreeSet<FileId>, NodeError> {
     let replica = replica.clone();
     run_blocking(move || {
@@ -240,7 +240,7 @@ pub(super) async fn scan_index(
         for device_id in device_ids {
             let file_ids = replica.read_log(|log| log.list_device_files(device_id));
             replica.read_in_batches(&file_ids, |replica, batch| {
-                let files = batch.iter().filter_map(|file_id| replica.log().get_file(*file_id));
+                let files = batch.iter().filter_map(|file_id| find_file(replica, *file_id));
                 matching_ids.extend(files.filter(&filter).map(|file| file.file_id));
             });
         }
@@ -341,7 +341,7 @@ impl Subscriber<'_> {
         self.report_status();
         let (mount_point, volume) = self.context.wait_for_volume().await;
         // Of several shares with one name, the oldest gets that name, as if each had arrived at once.
-        files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
+        files.sort_by_key(|file| (file.shared_at_unix_seconds, file.file_id.share_number().counter));
         let _guard = self.context.environment.lock_directory(&self.rule.directory).await;
         let queue = &self.context.environment.jobs;
         let mut jobs = self.rule.list_jobs(queue).await?;
@@ -358,7 +358,7 @@ impl Subscriber<'_> {
             let mut delivery = deliveries.get(&file.file_id);
             // That job can be one of a removed rule, and the user has asked for the file again.
             if let Some(job) = delivery.filter(|job| self.rule.include_existing && job.state == JobState::Completed)
-                && !is_output_present(&self.context.environment, job, file.description.kind).await
+                && !is_output_present(&self.context.environment, job, file.kind).await
             {
                 delivery = None;
             }
@@ -381,14 +381,14 @@ impl Subscriber<'_> {
         Ok(())
     }
 
-    fn select_file(&mut self, file_id: FileId, filter: &impl Fn(&File) -> bool) -> Option<File> {
+    fn select_file(&mut self, file_id: FileId, filter: &impl Fn(&CatalogFile) -> bool) -> Option<CatalogFile> {
         self.forget_waiting_file(file_id);
         let replica = &self.context.environment.replica;
         if self.state.is_handled(file_id) || file_id.device() == replica.device_id() {
             return None;
         }
         replica.read_replica(|replica| {
-            let file = replica.log().get_file(file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
+            let file = find_file(replica, file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
             if replica.is_delivery_unconfirmed(file_id) {
                 self.unconfirmed_ids.insert(file_id);
                 return None;
@@ -404,11 +404,11 @@ impl Subscriber<'_> {
     /// After a restore of the data directory, the directory can have the output already. The job then verifies it.
     async fn build_request(
         &self,
-        file: &File,
+        file: &CatalogFile,
         names: &mut NameAllocator,
         job_paths: &HashSet<PathBuf>,
     ) -> Result<JobRequest, NodeError> {
-        let (name, shared_at) = (&file.description.name, file.description.shared_at_unix_seconds);
+        let (name, shared_at) = (&file.name, file.shared_at_unix_seconds);
         let resolve_name = |name: &str| LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other);
         let mut earlier_output = None;
         for output in names.list_taken_names(name, shared_at) {
@@ -416,7 +416,7 @@ impl Subscriber<'_> {
             if !job_paths.contains(&*path)
                 && let Ok(metadata) = tokio::fs::symlink_metadata(&*path).await
                 && has_output_time(&metadata, output.modified_at_milliseconds)
-                && (metadata.is_dir() || metadata.len() == file.description.size_bytes)
+                && (metadata.is_dir() || metadata.len() == file.size_bytes)
             {
                 earlier_output = Some(output);
                 break;

@@ -6,11 +6,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::{FileState, Log};
+use reelswarm_log::FileState;
+use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 
 use super::table::REMOVED_EXTENSION;
 use crate::blocking::run_blocking;
+use crate::catalog::find_file_name;
 use crate::data_directory::{decode_line, list_record_paths};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
@@ -58,14 +60,15 @@ impl VersionStacks {
     }
 
     /// Returns the version that the next share of `path` replaces. After a fork, it prefers the branch of the watch.
-    pub fn select_replaced(&self, log: &Log, path: &Path) -> Option<FileId> {
+    pub fn select_replaced(&self, replica: &Replica, path: &Path) -> Option<FileId> {
         let first_id = *self.0.get(&build_key(path))?;
-        let (stack, name) = (log.get_version_stack(first_id).ok()?, path.file_name()?.to_string_lossy());
+        let (stack, name) = (replica.log().get_version_stack(first_id).ok()?, path.file_name()?.to_string_lossy());
         let versions = stack
             .iter_versions()
             .filter(|version| matches!(version.state, FileState::Live | FileState::Offered) && !version.is_unconfirmed);
         let replaced = versions.max_by_key(|version| {
-            (!version.is_replaced, version.file_id.device() == first_id.device(), version.view_file().name == name)
+            let has_same_name = find_file_name(replica, version.file_id).is_some_and(|other| other == name);
+            (!version.is_replaced, version.file_id.device() == first_id.device(), has_same_name)
         });
         replaced.map(|version| version.file_id)
     }

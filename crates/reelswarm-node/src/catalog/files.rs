@@ -11,8 +11,8 @@ use reelswarm_proto::transfer::{
 };
 use tokio::time::timeout;
 
-use super::Catalog;
 use super::views::SeederSummary;
+use super::{Catalog, find_file_name};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::{NodeState, get_node_state};
 use crate::rpc::RpcClient;
@@ -107,7 +107,7 @@ impl Catalog {
 
     /// Returns `None` if the entries of `file_id` have not arrived, or are compacted.
     pub(crate) fn get_file_name(&self, file_id: FileId) -> Option<String> {
-        self.replica.read_log(|log| log.get_file(file_id).map(|file| file.description.name))
+        self.replica.read_replica(|replica| find_file_name(replica, file_id))
     }
 
     /// Returns the entry that supplies the description of `file_id`.

@@ -1,7 +1,12 @@
 //! The group's files and members, as users name and list them.
+//!
+//! Only this module reads the name and the tags of a file from the log. `clippy.toml` enforces that.
+
+#![expect(clippy::disallowed_methods)]
 
 mod device_names;
 mod error_text;
+mod file;
 mod file_versions;
 mod files;
 mod listing;
@@ -13,6 +18,7 @@ mod views;
 
 pub use self::device_names::{NamedDevice, name_devices};
 pub(crate) use self::error_text::explain_error;
+pub(crate) use self::file::{CatalogFile, find_file, find_file_name, list_file_ids, read_entry_name};
 pub use self::file_versions::FileVersions;
 pub(crate) use self::files::check_file_state;
 pub use self::files::{FileInfo, FileLookup};

@@ -9,6 +9,7 @@ use reelswarm_proto::replica::Event;
 use tokio::time::{Instant, timeout_at};
 
 use super::Copies;
+use crate::catalog::find_file;
 use crate::rpc::QueryCopies;
 
 /// The holder opens each copy, so one query takes up to a few seconds on a hard disk.
@@ -122,8 +123,7 @@ impl Copies {
     async fn check_held_copy(&self, file_id: FileId, reread_deadline: Instant) -> bool {
         let copy = self.replica.read_replica(|replica| {
             // After a restore, the ciphertext of a retracted file can lack the entries without which nobody can read it.
-            let has_entries =
-                replica.log().get_file(file_id).is_some() || replica.list_recovery_entries(file_id).is_some();
+            let has_entries = find_file(replica, file_id).is_some() || replica.list_recovery_entries(file_id).is_some();
             replica.get_local_copy(file_id).filter(|_| has_entries)
         });
         if !copy.is_some_and(|copy| copy.is_complete && (copy.is_pinned || copy.is_seeded)) {

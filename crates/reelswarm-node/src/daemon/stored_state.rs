@@ -55,7 +55,7 @@ pub(super) fn load_state(
     let device_info = withhold_new_storage_role(device_info, log.get_device_info(device_id));
 
     let (invitations, scrub_progress) = (InvitationTable::load(&local_records)?, ScrubProgress::load(&local_records)?);
-    let failed_shares = FailedShareTable::load(&local_records, &log, device_id, &database)?;
+    let mut failed_shares = FailedShareTable::load(&local_records)?;
     let file_events = EventLog::load(&local_records, directory, restore.generation);
     let describe_copy =
         |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo { file_id, size_bytes, is_committed };
@@ -80,6 +80,7 @@ pub(super) fn load_state(
         replica.set_possibly_torn(summary.file_id, true);
     }
 
+    failed_shares.record_interrupted_shares(&replica, &database);
     let share_monitor = ShareMonitor::new(&replica);
     let catalog = Catalog::new(ReplicaHandle::new(replica, database, commit_counter, machine, device_info));
     let outputs = Outputs::new(catalog.clone(), output_store, output_summaries, stagings);

@@ -14,7 +14,7 @@ use reelswarm_proto::replica::Command;
 use tokio::time::timeout;
 
 use super::Removals;
-use crate::catalog::{CandidateKind, NamedDevice, name_devices, select_candidate};
+use crate::catalog::{CandidateKind, NamedDevice, find_file, name_devices, select_candidate};
 use crate::error::{ErrorKind, NodeError};
 use crate::retention::{Arrivals, add_witnessed_arrivals, read_arrivals};
 use crate::rpc::RpcClient;
@@ -117,21 +117,23 @@ impl ChangeSelector<'_> {
             add_witnessed_arrivals(&removals.rpc, author_ids, max_age, &mut arrivals).await;
         }
         let now = get_unix_seconds();
-        removals.replica.read_log(|log| {
+        removals.replica.read_replica(|replica| {
+            let log = replica.log();
             let min_retraction_time = now.saturating_sub(self.grace_period.as_secs());
             let named_ids =
                 BTreeSet::from_iter(self.files.iter().filter_map(|selector| selector.parse::<FileId>().ok()));
             // The audit record can have gaps.
             for &author in author_ids {
-                for file in log.list_device_files(author).into_iter().filter_map(|file_id| log.get_file(file_id)) {
+                for file in log.list_device_files(author).into_iter().filter_map(|file_id| find_file(replica, file_id))
+                {
                     let change = FileChange { author, file_id: file.file_id, is_retraction: false };
-                    arrivals.entry(change).or_insert((file.description.name, file.description.shared_at_unix_seconds));
+                    arrivals.entry(change).or_insert((file.name, file.shared_at_unix_seconds));
                 }
             }
             let mut undated_changes = correct_reissue_times(log, &mut arrivals, min_retraction_time);
             for change in log.list_sibling_retractions(sibling_ids) {
-                if let (false, Some(file)) = (arrivals.contains_key(&change), log.get_file(change.file_id)) {
-                    arrivals.insert(change, (file.description.name, file.description.shared_at_unix_seconds));
+                if let (false, Some(file)) = (arrivals.contains_key(&change), find_file(replica, change.file_id)) {
+                    arrivals.insert(change, (file.name, file.shared_at_unix_seconds));
                     undated_changes.insert(change);
                 }
             }
@@ -243,8 +245,9 @@ pub(crate) async fn run_undoing_command(
     let names = BTreeMap::from_iter(retractions.map(|kept| (kept.change.file_id, &kept.name)));
     let is_awaited =
         |log: &Log, file_id| log.find_restorable_share(file_id).is_none() && !log.is_validly_retracted(file_id);
-    let compacted_ids =
-        Vec::from_iter(names.keys().copied().filter(|&id| rpc.replica().read_log(|log| log.get_file(id).is_none())));
+    let compacted_ids = Vec::from_iter(
+        names.keys().copied().filter(|&id| rpc.replica().read_replica(|replica| find_file(replica, id).is_none())),
+    );
     rpc.replica().run_command(command).await?;
 
     let have_all_arrived =

@@ -7,6 +7,7 @@ use reelswarm_log::{FileState, Log};
 use serde::{Deserialize, Serialize};
 
 use super::Removals;
+use crate::catalog::find_file;
 use crate::replica::ReplicaHandle;
 use crate::sharing::KeySurvey;
 
@@ -24,14 +25,15 @@ pub(crate) async fn list_lost_files(replica: &ReplicaHandle, removed_ids: &BTree
     for group in &survey.groups {
         let is_key_lost = are_all_removed(survey.index.iter_devices(&group.holders).map(|(id, _)| id).collect());
         replica
-            .visit_with_log(&group.file_ids, |log, file_id| {
-                let mut holder_ids = BTreeSet::from_iter(log.list_holders(file_id).into_iter().map(|(id, _)| id));
+            .visit_items(&group.file_ids, |replica, file_id| {
+                let mut holder_ids =
+                    BTreeSet::from_iter(replica.log().list_holders(file_id).into_iter().map(|(id, _)| id));
                 // A `Share` can arrive before the holdings of its sharer.
                 if holder_ids.is_empty() {
                     holder_ids.insert(file_id.device());
                 }
                 if is_key_lost || are_all_removed(holder_ids) {
-                    files.extend(log.get_file(file_id).map(|file| LostFile { file_id, name: file.description.name }));
+                    files.extend(find_file(replica, file_id).map(|file| LostFile { file_id, name: file.name }));
                 }
             })
             .await;

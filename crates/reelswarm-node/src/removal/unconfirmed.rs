@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_log::{Effect, Log, RemovalTarget, UnconfirmedEffect};
 use reelswarm_proto::replica::Command;
+use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 
 use super::Removals;
 use super::kept_changes::{ChangeSelector, KeptChange, run_undoing_command};
 use super::plan::{TargetSelector, list_included_devices};
-use crate::catalog::{CandidateKind, select_candidate};
+use crate::catalog::{CandidateKind, find_file_name, select_candidate};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::ReplicaHandle;
 
@@ -180,7 +181,10 @@ impl EffectReview {
 }
 
 pub fn list_unconfirmed_effects(replica: &ReplicaHandle) -> Vec<EffectSummary> {
-    replica.read_log(|log| log.list_unconfirmed_effects().iter().map(|effect| summarize_effect(log, effect)).collect())
+    replica.read_replica(|replica| {
+        let log = replica.log();
+        log.list_unconfirmed_effects().iter().map(|effect| summarize_effect(replica, effect)).collect()
+    })
 }
 
 /// Returns the unconfirmed effects of the devices that a removal of `selector` covers or would cover, followed by their
@@ -190,7 +194,9 @@ pub async fn review_effects(
     selector: TargetSelector<'_>,
     kept: ChangeSelector<'_>,
 ) -> Result<(Vec<EffectSummary>, BTreeSet<DeviceId>), NodeError> {
-    let (effects, device_ids) = removals.replica.read_log(|log| {
+    let (effects, device_ids) = removals.replica.read_replica(|replica| {
+        let log = replica.log();
+
         let (effects, device_ids) = if selector.member.is_none() && selector.device.is_none() {
             (log.list_unconfirmed_effects(), log.list_removed_devices())
         } else {
@@ -203,7 +209,7 @@ pub async fn review_effects(
                 if decided_ids.is_empty() { list_included_devices(log, target) } else { decided_ids },
             )
         };
-        Ok::<_, NodeError>((Vec::from_iter(effects.iter().map(|effect| summarize_effect(log, effect))), device_ids))
+        Ok::<_, NodeError>((Vec::from_iter(effects.iter().map(|effect| summarize_effect(replica, effect))), device_ids))
     })?;
     let (changes, _) = kept.select_changes(removals, &device_ids).await?;
     Ok(([effects, summarize_changes(&removals.replica, &changes)].concat(), device_ids))
@@ -213,25 +219,29 @@ fn list_target_effects(
     replica: &ReplicaHandle,
     selector: TargetSelector,
 ) -> Result<(RemovalTarget, Effects), NodeError> {
-    replica.read_log(|log| {
+    replica.read_replica(|replica| {
+        let log = replica.log();
+
         let target = selector.select_target(log, &REMOVED_DEVICES, |device_id| log.has_valid_removal(device_id))?;
         Ok((
             target,
             log.list_target_effects(target)
                 .into_iter()
-                .map(|effect| (effect, summarize_effect(log, &effect)))
+                .map(|effect| (effect, summarize_effect(replica, &effect)))
                 .collect(),
         ))
     })
 }
 
 fn compare_effects(replica: &ReplicaHandle, target: RemovalTarget, previous_effects: Effects) -> DecisionOutcome {
-    replica.read_log(|log| {
+    replica.read_replica(|replica| {
+        let log = replica.log();
+
         let remaining = log.list_target_effects(target);
         let ended_effects = previous_effects.into_iter().filter(|(effect, _)| remaining.binary_search(effect).is_err());
         DecisionOutcome {
             effects: ended_effects.map(|(_, summary)| summary).collect(),
-            remaining_effects: remaining.iter().map(|effect| summarize_effect(log, effect)).collect(),
+            remaining_effects: remaining.iter().map(|effect| summarize_effect(replica, effect)).collect(),
             warnings: Vec::new(),
         }
     })
@@ -274,10 +284,10 @@ pub(crate) fn summarize_changes(replica: &ReplicaHandle, changes: &[KeptChange])
     })
 }
 
-fn summarize_effect(log: &Log, effect: &UnconfirmedEffect) -> EffectSummary {
+fn summarize_effect(replica: &Replica, effect: &UnconfirmedEffect) -> EffectSummary {
+    let log = replica.log();
     let describe_device = |id: DeviceId| (id.to_string(), get_member_name(log, id));
-    let describe_file =
-        |id: FileId| (id.to_string(), log.get_file(id).map(|file| file.description.name).unwrap_or_default());
+    let describe_file = |id: FileId| (id.to_string(), find_file_name(replica, id).unwrap_or_default());
     let (kind, (subject_id, subject_name)) = match effect.effect {
         Effect::Suspension(RemovalTarget::Device(id)) => (EffectKind::Suspension, describe_device(id)),
         Effect::Suspension(RemovalTarget::Member(id)) => {

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, KeyHolderIndex, KeyHolderSet, MemberId, VerifiedEntry};
 
+use crate::catalog::list_file_ids;
 use crate::replica::ReplicaHandle;
 use crate::rpc::RpcClient;
 
@@ -26,9 +27,7 @@ pub(crate) struct KeySurvey {
 impl KeySurvey {
     /// Groups the files whose state passes `is_included`.
     pub async fn for_states(replica: &ReplicaHandle, is_included: fn(FileState) -> bool) -> Self {
-        let snapshot = replica.read_log(|log| log.snapshot_files());
-        let file_ids: Vec<_> = snapshot.iter_file_views(is_included).map(|file| file.view.file_id).collect();
-        Self::for_files(replica, &file_ids).await
+        Self::for_files(replica, &list_file_ids(replica, is_included)).await
     }
 
     pub async fn for_files(replica: &ReplicaHandle, file_ids: &[FileId]) -> Self {

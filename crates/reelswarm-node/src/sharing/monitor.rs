@@ -9,6 +9,7 @@ use reelswarm_proto::replica::{Replica, ShareState};
 use tokio::sync::watch;
 
 use super::Shares;
+use crate::catalog::find_file_name;
 use crate::file_events::EventKind;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,7 +28,7 @@ impl ShareMonitor {
             .into_iter()
             .filter(|&file_id| log.get_file_state(file_id) == FileState::Offered);
         let file_ids = offered_ids.chain(replica.list_pending_shares());
-        Self(watch::Sender::new(file_ids.filter_map(|id| Some((id, log.get_file(id)?.description.name))).collect()))
+        Self(watch::Sender::new(file_ids.filter_map(|id| Some((id, find_file_name(replica, id)?))).collect()))
     }
 
     pub fn add_share(&self, file_id: FileId, name: String) {

@@ -8,15 +8,14 @@ use reelswarm_log::{FileState, Log, MemberId};
 use super::Shares;
 use super::key_survey::KeySurvey;
 use super::views::{AtRiskFile, KeyHolders};
+use crate::catalog::list_file_ids;
 use crate::rpc::RpcClient;
 use crate::text::abbreviate_id;
 
 impl Shares {
     /// Returns the files with too few pinned copies, those with the fewest first.
     pub fn list_at_risk_files(&self) -> Vec<AtRiskFile> {
-        let (snapshot, mut files) = (self.replica.read_log(|log| log.snapshot_files()), Vec::new());
-        let file_ids =
-            Vec::from_iter(snapshot.iter_file_views(|state| state == FileState::Live).map(|file| file.view.file_id));
+        let (file_ids, mut files) = (list_file_ids(&self.replica, |state| state == FileState::Live), Vec::new());
         self.replica.read_in_batches(&file_ids, |replica, file_ids| files.extend(replica.list_files_at_risk(file_ids)));
         files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
         files.into_iter().map(AtRiskFile::from).collect()

@@ -6,15 +6,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileDescription, FileState, Log};
+use reelswarm_crypto::FileId;
+use reelswarm_log::FileState;
 use reelswarm_proto::replica;
+use reelswarm_proto::replica::Replica;
 use reelswarm_store::{DatabaseBatch, EntryDatabase, LocalRecord};
 use serde::{Deserialize, Serialize};
 
 use super::Shares;
 use super::views::ShareState;
-use crate::catalog::{CandidateKind, select_candidate};
+use crate::catalog::{CandidateKind, CatalogFile, find_file, select_candidate};
 use crate::data_directory::Record;
 use crate::error::{ErrorKind, NodeError};
 
@@ -49,8 +50,8 @@ impl Record for ShareSummary {
     const TYPE_NAME: &'static str = "failed-share";
 }
 
-fn summarize_share(log: &Log, file_id: FileId) -> Option<ShareSummary> {
-    let FileDescription { name, size_bytes, shared_at_unix_seconds, .. } = log.get_file(file_id)?.description;
+fn summarize_share(replica: &Replica, file_id: FileId) -> Option<ShareSummary> {
+    let CatalogFile { name, size_bytes, shared_at_unix_seconds, .. } = find_file(replica, file_id)?;
     Some(ShareSummary { file_id, name, size_bytes, shared_at: shared_at_unix_seconds })
 }
 
@@ -62,33 +63,33 @@ fn encode_key(file_id: FileId) -> Vec<u8> {
 pub(crate) struct FailedShareTable(BTreeMap<FileId, ShareSummary>);
 
 impl FailedShareTable {
-    /// Also records the offers of `device_id`, whose sealing ended with the previous process.
-    pub fn load(
-        local_records: &[LocalRecord],
-        log: &Log,
-        device_id: DeviceId,
-        database: &EntryDatabase,
-    ) -> Result<Self, NodeError> {
+    pub fn load(local_records: &[LocalRecord]) -> Result<Self, NodeError> {
         let records = local_records.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
         let shares = records.map(|(_, value)| ShareSummary::decode_stored(value).map(|share| (share.file_id, share)));
-        let mut table = Self(shares.collect::<Result<_, _>>()?);
+        Ok(Self(shares.collect::<Result<_, _>>()?))
+    }
+
+    /// Records the offers of this device, whose sealing ended with the previous process. Call it before the first input
+    /// of `replica`, which abandons them.
+    pub fn record_interrupted_shares(&mut self, replica: &Replica, database: &EntryDatabase) {
         let mut batch = DatabaseBatch::default();
-        log.list_device_files(device_id).into_iter().for_each(|file_id| table.insert_offer(log, file_id, &mut batch));
+        for file_id in replica.log().list_device_files(replica.device_id()) {
+            self.insert_offer(replica, file_id, &mut batch);
+        }
         // The daemon has to start on a full disk.
         if !batch.local_records.is_empty()
             && let Err(error) = database.commit_batch(&batch)
         {
             tracing::warn!(%error, "cannot record the interrupted shares");
         }
-        Ok(table)
     }
 
     /// Replaces an earlier failure with the same name and size, so that the retries of a watch displace no other file.
-    fn insert_offer(&mut self, log: &Log, file_id: FileId, batch: &mut DatabaseBatch) {
-        if log.get_file_state(file_id) != FileState::Offered || self.0.contains_key(&file_id) {
+    fn insert_offer(&mut self, replica: &Replica, file_id: FileId, batch: &mut DatabaseBatch) {
+        if replica.log().get_file_state(file_id) != FileState::Offered || self.0.contains_key(&file_id) {
             return;
         }
-        let Some(share) = summarize_share(log, file_id) else { return };
+        let Some(share) = summarize_share(replica, file_id) else { return };
         let retried = self.0.values().find(|other| (&other.name, other.size_bytes) == (&share.name, share.size_bytes));
         let oldest = self.0.values().min_by_key(|other| other.shared_at);
         if let Some(replaced) = retried.or(oldest.filter(|_| self.0.len() >= MAX_FAILED_SHARE_COUNT)) {
@@ -116,8 +117,11 @@ impl Shares {
                 };
                 let is_dismissible =
                     state == ShareState::Failed && matches!(file_state, FileState::Offered | FileState::Abandoned);
-                let summary =
-                    if is_dismissible { failed_shares.0.get(&file_id).cloned() } else { summarize_share(log, file_id) };
+                let summary = if is_dismissible {
+                    failed_shares.0.get(&file_id).cloned()
+                } else {
+                    summarize_share(replica, file_id)
+                };
                 let ShareSummary { name, size_bytes, shared_at, .. } =
                     summary.filter(|_| !file_state.is_retracted())?;
                 Some(UnsavedShare {
@@ -159,8 +163,8 @@ impl Shares {
     /// Must precede the `Abandon` entry of `file_id`.
     pub(crate) async fn record_failed_share(&self, file_id: FileId) -> Result<(), NodeError> {
         let mut batch = DatabaseBatch::default();
-        self.replica.read_log(|log| {
-            self.state.failed_shares.lock().insert_offer(log, file_id, &mut batch);
+        self.replica.read_replica(|replica| {
+            self.state.failed_shares.lock().insert_offer(replica, file_id, &mut batch);
         });
         self.replica.commit_batch(batch).await
     }

@@ -18,7 +18,7 @@ use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState, li
 use crate::automation::table::RuleContext;
 use crate::automation::version_stacks::{VersionStacks, build_key};
 use crate::automation::versions::ShareVersions;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, find_file};
 use crate::config::Watch;
 use crate::data_directory::{decode_line, describe_io_error};
 use crate::error::NodeError;
@@ -114,12 +114,12 @@ async fn migrate_state(
 
 /// The last share of an item can have an earlier state of it, if a later one was retracted or a rollback was ignored.
 fn match_share(catalog: &Catalog, file_id: FileId, fingerprint: &Fingerprint) -> Option<ItemShare> {
-    let description = catalog.replica().read_log(|log| log.get_file(file_id))?.description;
+    let file = catalog.replica().read_replica(|replica| find_file(replica, file_id))?;
     let precedes_share = |time: SystemTime| {
-        time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() < description.shared_at_unix_seconds
+        time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() < file.shared_at_unix_seconds
     };
     let share = ItemShare::from_log(catalog, file_id);
-    let has_size = description.kind == ShareKind::Directory || description.size_bytes == fingerprint.size_bytes;
+    let has_size = file.kind == ShareKind::Directory || file.size_bytes == fingerprint.size_bytes;
     let digest = share.digest.filter(|_| precedes_share(fingerprint.changed_at));
     (has_size && precedes_share(fingerprint.modified_at)).then_some(ItemShare { digest, ..share })
 }

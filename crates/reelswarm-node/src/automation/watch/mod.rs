@@ -440,7 +440,7 @@ impl Watcher<'_> {
         if !stacks.contains_item(path) {
             stacks.start_stack(path, shares.get_last_share(path.file_name()?.to_str()?)?);
         }
-        self.context.environment.replica.read_log(|log| stacks.select_replaced(log, path))
+        self.context.environment.replica.read_replica(|replica| stacks.select_replaced(replica, path))
     }
 
     /// Waits until the share of `state.intent` is sealed or has failed, and returns the cause of a failure.

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use reelswarm_crypto::{Digest, FileId, ShareKind};
-use reelswarm_log::File;
 use reelswarm_store::{Fingerprint, compute_content_digest};
 
 use super::Watcher;
@@ -15,6 +14,7 @@ use super::directory::{DirectoryIdentity, DirectoryMatch};
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
 use crate::automation::subscription::scan_index;
 use crate::automation::version_stacks::build_key;
+use crate::catalog::CatalogFile;
 use crate::error::NodeError;
 use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, is_output_time};
 
@@ -64,7 +64,7 @@ impl Watcher<'_> {
             let has_origin = self.context.environment.transfers.has_origin(file_id, &self.rule.build_origin(&name));
             let replica = &self.context.environment.replica;
             let has_live_stack =
-                replica.read_log(|log| self.state.stacks.select_replaced(log, name.as_ref())).is_some();
+                replica.read_replica(|replica| self.state.stacks.select_replaced(replica, name.as_ref())).is_some();
             if has_origin == Some(true) && !has_live_stack {
                 self.state.stacks.start_stack(name.as_ref(), self.find_first_version(file_id));
             }
@@ -232,20 +232,20 @@ impl Watcher<'_> {
         let (seconds, size_bytes) = (get_seconds(modified_at), fingerprint.size_bytes);
         let replica = &self.context.environment.replica;
         let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), replica.device_id());
-        let has_time_and_size = move |File { description, .. }: &File| {
-            description.shared_at_unix_seconds.abs_diff(seconds) <= MAX_OUTPUT_TIME_ERROR_SECONDS
-                && (description.kind == ShareKind::Directory || description.size_bytes == size_bytes)
+        let has_time_and_size = move |file: &CatalogFile| {
+            file.shared_at_unix_seconds.abs_diff(seconds) <= MAX_OUTPUT_TIME_ERROR_SECONDS
+                && (file.kind == ShareKind::Directory || file.size_bytes == size_bytes)
         };
         // A renamed copy of a listed file's output is an export. A directory has no size that would show its source.
-        let is_listed_file = move |file: &File| file.description.kind == ShareKind::File && has_time_and_size(file);
+        let is_listed_file = move |file: &CatalogFile| file.kind == ShareKind::File && has_time_and_size(file);
         let is_marked = decode_output_time(modified_at).is_some_and(|milliseconds| is_output_time(&name, milliseconds));
         if is_marked && scan_index(replica, is_listed_file).await?.is_empty() {
             return Ok(true);
         }
-        let is_source = move |file @ File { file_id, description, .. }: &File| {
+        let is_source = move |file: &CatalogFile| {
             has_time_and_size(file)
-                && (has_share_timestamp(&name, description.shared_at_unix_seconds)
-                    || (file_id.device() != own_id && derive_output_name(&description.name) == name))
+                && (has_share_timestamp(&name, file.shared_at_unix_seconds)
+                    || (file.file_id.device() != own_id && derive_output_name(&file.name) == name))
         };
         Ok(!scan_index(replica, is_source).await?.is_empty())
     }

@@ -19,7 +19,7 @@ use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
-use crate::catalog::{Catalog, FileLookup};
+use crate::catalog::{Catalog, FileLookup, find_file};
 use crate::data_directory::{ChangeTime, decode_line, list_record_paths};
 use crate::error::NodeError;
 use crate::jobs::get_expected_content;
@@ -339,16 +339,16 @@ impl WatchState {
                 if !numbers.contains_range(range) {
                     continue;
                 }
-                match (log.get_file_state(file_id), log.get_file(file_id)) {
+                match (log.get_file_state(file_id), find_file(replica, file_id)) {
                     (FileState::Abandoned, _) => {}
                     (_, Some(file)) => files.push(file),
                     (_, None) => continue,
                 }
                 explained_numbers.push(range);
             }
-            files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
+            files.sort_by_key(|file| (file.shared_at_unix_seconds, file.file_id.share_number().counter));
             for file in files {
-                let name = file.description.name;
+                let name = file.name;
                 let is_source =
                     |intent: &mut ShareIntent| intent.path.file_name().unwrap_or_default().to_string_lossy() == name;
                 if let Some(intent) = intent.take_if(is_source) {

@@ -9,12 +9,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log, RemovalTarget};
+use reelswarm_log::{FileState, RemovalTarget};
+use reelswarm_proto::replica::Replica;
 use tokio::time::timeout;
 
 use self::held_files::{HeldFiles, ask_targets, list_held_files};
 use self::quorum::{catch_up, check_admin_majority, find_quorum};
-use crate::catalog::{NamedDevice, name_devices};
+use crate::catalog::{NamedDevice, find_file, name_devices};
 use crate::error::NodeError;
 use crate::removal::Removals;
 use crate::replica::ReplicaHandle;
@@ -178,7 +179,7 @@ async fn check_copies(removals: &Removals, file_ids: &[FileId], excluded_ids: &B
     Err(format!(
         "the removal would lose every copy of {} that a device confirms now; first run `reelswarm drain` on the devices \
          to be removed or `reelswarm seed FILE` on another device{alternative}",
-        removals.replica.read_log(|log| name_files(log, &file_ids))
+        removals.replica.read_replica(|replica| name_files(replica, &file_ids))
     ))
 }
 
@@ -196,7 +197,7 @@ async fn check_keys(
             "the removal would leave no device that answers and can derive the key of {}; first start a device \
              of another member that could fetch it, have the sharer run `reelswarm reshare FILE`, or give the member a \
              device that stays (`reelswarm invite --device` on one of its devices) and remove the others with --device",
-            rpc.replica().read_log(|log| name_files(log, &file_ids))
+            rpc.replica().read_replica(|replica| name_files(replica, &file_ids))
         )
     })
 }
@@ -222,7 +223,7 @@ async fn check_retracted_keys(
         format!(
             "the removal would leave no device that answers and can derive the key of {}; first start a device of \
              another member that could fetch it, or wait until its grace period has ended",
-            rpc.replica().read_log(|log| name_files(log, &file_ids))
+            rpc.replica().read_replica(|replica| name_files(replica, &file_ids))
         )
     })
 }
@@ -247,9 +248,9 @@ async fn find_lost_keys(
     survey
 }
 
-fn name_files(log: &Log, file_ids: &[FileId]) -> String {
-    let name_file = |&file_id: &FileId| match log.get_file(file_id) {
-        Some(file) => format!("{:?} ({})", file.description.name, abbreviate_id(file_id)),
+fn name_files(replica: &Replica, file_ids: &[FileId]) -> String {
+    let name_file = |&file_id: &FileId| match find_file(replica, file_id) {
+        Some(file) => format!("{:?} ({})", file.name, abbreviate_id(file_id)),
         None => format!("the recoverable file {}", abbreviate_id(file_id)),
     };
     join_names(file_ids.iter().map(name_file), file_ids.len())

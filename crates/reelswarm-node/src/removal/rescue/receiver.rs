@@ -13,6 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
+use crate::catalog::find_file;
 use crate::copies::Copies;
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
@@ -116,9 +117,9 @@ async fn answer_offer(
 
 /// Returns `None` if the group does not take `file_id` from `uploader`.
 fn get_rescuable_size(replica: &ReplicaHandle, file_id: FileId, uploader: DeviceId) -> Option<u64> {
-    replica.read_log(|log| {
-        let file = log.get_file(file_id)?;
-        log.is_rescuable(file_id, uploader, MAX_UNCONFIRMED_BYTES).then_some(file.description.size_bytes)
+    replica.read_replica(|replica| {
+        let file = find_file(replica, file_id)?;
+        replica.log().is_rescuable(file_id, uploader, MAX_UNCONFIRMED_BYTES).then_some(file.size_bytes)
     })
 }
 

@@ -11,6 +11,7 @@ use reelswarm_delta::{BaseSelector, Content, MIN_DELTA_FILE_BYTES};
 use reelswarm_log::FileState;
 use reelswarm_store::{PieceCopy, Source};
 
+use crate::catalog::{CatalogFile, find_file};
 use crate::copies::Copies;
 use crate::replica::ReplicaHandle;
 use crate::transfer::TransferContext;
@@ -110,25 +111,20 @@ pub fn select_base(
 /// `replaced_id` comes first, and then the most recent one.
 fn list_candidates(replica: &ReplicaHandle, file_id: FileId, replaced_id: Option<FileId>) -> Option<Vec<FileId>> {
     let (name, mut files) = replica.read_replica(|replica| {
-        let share =
-            replica.log().get_file(file_id).filter(|file| file.description.size_bytes >= MIN_DELTA_FILE_BYTES)?;
-        let (name, size_bytes) = (share.description.name, share.description.size_bytes);
+        let share = find_file(replica, file_id).filter(|file| file.size_bytes >= MIN_DELTA_FILE_BYTES)?;
+        let (name, size_bytes) = (share.name, share.size_bytes);
         let sizes = size_bytes / MAX_SIZE_RATIO..=size_bytes * MAX_SIZE_RATIO;
         let copies = replica.list_local_copies().into_iter();
         let copies = copies.filter(|copy| (copy.is_complete || copy.has_output) && sizes.contains(&copy.size_bytes));
-        Some((name, Vec::from_iter(copies.filter_map(|copy| replica.log().get_file(copy.file_id)))))
+        Some((name, Vec::from_iter(copies.filter_map(|copy| find_file(replica, copy.file_id)))))
     })?;
     files.retain(|file| file.state == FileState::Live);
-    let get_rank = |file: &reelswarm_log::File| {
-        Reverse((
-            Some(file.file_id) == replaced_id,
-            file.description.shared_at_unix_seconds,
-            file.file_id.share_number().counter,
-        ))
+    let get_rank = |file: &CatalogFile| {
+        Reverse((Some(file.file_id) == replaced_id, file.shared_at_unix_seconds, file.file_id.share_number().counter))
     };
     files.sort_by_key(get_rank);
     files.get_mut(CANDIDATE_COUNT..).unwrap_or_default().sort_by_cached_key(|file| {
-        Reverse(file.description.name.bytes().zip(name.bytes()).take_while(|(left, right)| left == right).count())
+        Reverse(file.name.bytes().zip(name.bytes()).take_while(|(left, right)| left == right).count())
     });
     files.truncate(2 * CANDIDATE_COUNT);
     files.sort_by_key(get_rank);
