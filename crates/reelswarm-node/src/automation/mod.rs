@@ -9,9 +9,8 @@ mod versions;
 mod watch;
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,15 +18,14 @@ use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-pub(crate) use self::table::{RuleTable, check_distinct_rules};
+pub(crate) use self::table::RuleTable;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, SharerCount};
-use crate::config::{Subscription, Watch};
+use crate::config::{Subscription, Watch, check_directories};
 use crate::copies::{Copies, Outputs};
 use crate::data_directory::DataDirectory;
-use crate::error::{ErrorKind, NodeError};
+use crate::error::NodeError;
 use crate::jobs::JobQueue;
-use crate::local_path::LocalPath;
 use crate::replica::ReplicaHandle;
 use crate::sharing::Shares;
 use crate::transfer::Transfers;
@@ -116,52 +114,10 @@ impl Automation {
     }
 }
 
-/// Refuses a watch that would share what a subscription fetches: two such devices would exchange one file forever.
-/// Blocks for at most `timeout`, and compares only the paths if a volume has not responded by then.
-pub(crate) fn check_directories(
-    subscriptions: &[Subscription],
-    watches: &[Watch],
-    timeout: Duration,
-) -> Result<(), NodeError> {
-    if subscriptions.is_empty() || watches.is_empty() {
-        return Ok(());
-    }
-    let (rules, (sender, receiver)) = ((subscriptions.to_vec(), watches.to_vec()), mpsc::channel());
-    // A failed spawn drops `sender`, which ends the wait.
-    drop(std::thread::Builder::new().spawn(move || drop(sender.send(compare_directories(&rules.0, &rules.1, true)))));
-    receiver.recv_timeout(timeout).unwrap_or_else(|_| compare_directories(subscriptions, watches, false))
-}
-
 /// As [`check_directories`], on a blocking thread.
 pub(crate) async fn check_rule_directories(
     subscriptions: Vec<Subscription>,
     watches: Vec<Watch>,
 ) -> Result<(), NodeError> {
     run_blocking(move || check_directories(&subscriptions, &watches, DIRECTORY_CHECK_TIMEOUT)).await
-}
-
-fn compare_directories(subscriptions: &[Subscription], watches: &[Watch], may_block: bool) -> Result<(), NodeError> {
-    let resolve_links =
-        |path: &LocalPath| may_block.then(|| path.canonicalize().ok()).flatten().unwrap_or_else(|| path.to_path_buf());
-    // A second mount gives a directory another path.
-    let read_inode =
-        |path: &Path| may_block.then(|| path.metadata())?.ok().map(|metadata| (metadata.dev(), metadata.ino()));
-    for subscription in subscriptions {
-        for watch in watches {
-            let (output_directory, watched_inode) =
-                (resolve_links(&subscription.directory), read_inode(&watch.directory));
-            if output_directory.starts_with(resolve_links(&watch.directory))
-                || (watched_inode.is_some()
-                    && output_directory.ancestors().any(|path| read_inode(path) == watched_inode))
-            {
-                let message = format!(
-                    "the watch on {:?} would share again what the subscription fetches into {:?}; use separate \
-                     directories",
-                    &*watch.directory, &*subscription.directory
-                );
-                return Err(NodeError::new(ErrorKind::Usage, message));
-            }
-        }
-    }
-    Ok(())
 }

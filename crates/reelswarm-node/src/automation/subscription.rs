@@ -71,17 +71,8 @@ enum StateRecord {
 }
 
 impl Rule for Subscription {
-    const PLURAL_NAME: &'static str = "subscriptions";
     const IS_BOUND_TO_VOLUME: bool = true;
     type State = SubscriptionState;
-
-    fn directory(&self) -> &Path {
-        &self.directory
-    }
-
-    fn get_identity(&self) -> impl Serialize {
-        (&self.tag, &self.sharer, &self.pattern)
-    }
 
     async fn build_initial_state(&self, context: &RuleContext) -> Result<Self::State, NodeError> {
         let (catalog, mut state) = (&context.environment.catalog, SubscriptionState::default());

@@ -4,7 +4,7 @@
 //! mount point of its directory. `ID.identity` identifies the volume there, and `ID.removed` is the last state of a
 //! removed watch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Environment, RuleDetails, RuleStatus};
 use crate::blocking::run_blocking;
+use crate::config::{RuleDefinition, compute_rule_id};
 use crate::data_directory::{
     VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume, create_private_directory, decode_json_records,
     decode_line, describe_io_error, encode_json_record, is_data_volume, list_record_paths, load_json_record,
@@ -41,10 +42,9 @@ pub(super) const LISTED_EXTENSION: &str = "listed";
 pub(super) const MARKER_EXTENSION: &str = "marker";
 pub(super) const REMOVED_EXTENSION: &str = "removed";
 
-pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// Names both the subdirectory of the data directory and the command that lists the rules.
-    const PLURAL_NAME: &'static str;
-
+pub(crate) trait Rule:
+    RuleDefinition + Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static
+{
     /// Whether a later rule reads the state of a removed one.
     const KEEPS_REMOVED_STATE: bool = false;
 
@@ -53,11 +53,6 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
 
     /// A record of the state file.
     type State: Serialize + Send + Sync;
-
-    fn directory(&self) -> &Path;
-
-    /// Returns the fields that determine the ID. A change of any other field keeps the state.
-    fn get_identity(&self) -> impl Serialize;
 
     /// Returns the first record of the state file.
     fn build_initial_state(&self, context: &RuleContext)
@@ -412,22 +407,6 @@ fn retire_state<R: Rule>(state_path: &Path) -> io::Result<()> {
     paths.sort_by_cached_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
     paths.iter().rev().skip(MAX_RULE_COUNT).try_for_each(fs::remove_file)?;
     sync_parent_directory(state_path)
-}
-
-/// Refuses two rules with one ID, of which only the first would run.
-pub(crate) fn check_distinct_rules<R: Rule>(rules: &[R]) -> Result<(), NodeError> {
-    let mut rule_ids = BTreeSet::new();
-    let Some(rule) = rules.iter().find(|rule| !rule_ids.insert(compute_rule_id(*rule))) else { return Ok(()) };
-    let (name, directory) = (R::PLURAL_NAME, rule.directory());
-    Err(NodeError::refusal(format!("config.toml has two {name} with the same filters on {directory:?}; delete one")))
-}
-
-fn compute_rule_id(rule: &impl Rule) -> String {
-    let mut hasher = blake3::Hasher::new();
-    // Collecting the components drops a trailing slash.
-    hasher.update(rule.directory().components().collect::<PathBuf>().as_os_str().as_encoded_bytes()).update(&[0]);
-    hasher.update(&serde_json::to_vec(&rule.get_identity()).expect("an identity consists of strings"));
-    hasher.finalize().to_hex()[..8].to_owned()
 }
 
 /// Keeps `volume_error` current while the rule is idle.

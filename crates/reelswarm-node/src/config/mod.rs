@@ -2,6 +2,7 @@
 
 mod address;
 mod changes;
+mod rule_checks;
 mod rules;
 mod scrub_rate;
 
@@ -20,9 +21,10 @@ use serde::{Deserialize, Deserializer};
 
 pub use self::address::AdvertisedAddress;
 pub use self::changes::PendingChanges;
+use self::rule_checks::check_distinct_rules;
+pub(crate) use self::rule_checks::{RuleDefinition, check_directories, compute_rule_id};
 pub use self::rules::{Label, Subscription, Watch};
 pub use self::scrub_rate::ScrubRate;
-use crate::automation::{check_directories, check_distinct_rules};
 use crate::data_directory::{DataDirectory, check_store_volume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::quantity::{self, deserialize_text};

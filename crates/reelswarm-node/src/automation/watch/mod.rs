@@ -28,7 +28,6 @@ use reelswarm_media::{ExportState, find_latest_sequence, has_temporary_name, ins
 use reelswarm_store::{
     FileIdentities, Fingerprint, LinkPolicy, StoreError, check_not_private, compute_fingerprint, is_system_path,
 };
-use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::directory::DirectoryIdentity;
@@ -61,17 +60,8 @@ const MAX_ABSENT_ITEM_COUNT: usize = 10_000;
 const MAX_REPORTED_ITEM_COUNT: usize = 5;
 
 impl Rule for Watch {
-    const PLURAL_NAME: &'static str = "watches";
     const KEEPS_REMOVED_STATE: bool = true;
     type State = WatchState;
-
-    fn directory(&self) -> &Path {
-        &self.directory
-    }
-
-    fn get_identity(&self) -> impl Serialize {
-        &self.pattern
-    }
 
     async fn build_initial_state(&self, context: &RuleContext) -> Result<WatchState, NodeError> {
         check_volume(&self.directory, None).await?;
