@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
-use crate::author::registers::JOINER_INFO_VERSION;
 use crate::decisions::Validity;
 use crate::files::get_file_id;
 use crate::holdings::decode_slot_files;
@@ -100,11 +99,6 @@ impl Log {
     /// Returns [`DEFAULT_GRACE_PERIOD`] for a device that has published no other, which includes every earlier release.
     pub fn get_grace_period(&self, device_id: DeviceId) -> Duration {
         self.grace_periods.get(&device_id).map_or(DEFAULT_GRACE_PERIOD, |&(_, seconds)| Duration::from_secs(seconds))
-    }
-
-    /// Whether `device_id` has joined with a release that marks its first `DeviceInfo`, which 0.1.0 does not.
-    pub fn has_joiner_info(&self, device_id: DeviceId) -> bool {
-        self.device_infos.get(&device_id).is_some_and(|register| register.version >= JOINER_INFO_VERSION)
     }
 
     /// Also answers for a device that is not current, as long as its entry is retained.

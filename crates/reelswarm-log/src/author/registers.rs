@@ -14,8 +14,8 @@ use crate::limits::MAX_SLOT_FILES;
 use crate::payload::{DeviceInfo, Holding, Holdings, Payload};
 use crate::{AuthorError, FileRef, MachineId};
 
-/// The `version` of a `DeviceInfo` that `join` publishes. Release 0.1.0 counts from 0, and never reaches it.
-pub(crate) const JOINER_INFO_VERSION: u64 = 1 << 32;
+/// The `version` of a `DeviceInfo` that `join` publishes. Without it, release 0.3 takes the joiner for wire version 1.
+const JOINER_INFO_VERSION: u64 = 1 << 32;
 /// The `version` of a device's first `Machine`. Releases that ignore a `RevokeRetractions` count from 0, and never reach it.
 pub const FIRST_MACHINE_VERSION: u64 = 1 << 32;
 

@@ -513,7 +513,7 @@ pub struct Change<T> {
     pub result: T,
     /// Another device has stored the change, or the group has no other device.
     pub is_propagated: bool,
-    /// For a removal, the current devices that cannot receive it until they are upgraded.
+    /// For an undone change, the current devices on which it stays in force until they are upgraded.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_devices: Vec<NamedDevice>,
 }

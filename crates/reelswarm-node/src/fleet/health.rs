@@ -4,10 +4,10 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use reelswarm_store::PieceStore;
 
-use super::{FIRST_WIRE_VERSION, Fleet};
+use super::Fleet;
 use crate::copies::Copies;
 use crate::error::NodeError;
-use crate::rpc::{Backlog, HealthReport, QueryHealth, QueryReinstatement, RpcClient, RpcError, StorageReport};
+use crate::rpc::{Backlog, HealthReport, QueryHealth, RpcClient, RpcError, StorageReport};
 
 /// A longer `problem` of another device is truncated.
 const MAX_PROBLEM_LENGTH: usize = 300;
@@ -41,7 +41,7 @@ pub(crate) async fn check_store(copies: &Copies) -> Result<(), NodeError> {
     copies.inspect_store(PieceStore::check_writable).await
 }
 
-/// Returns `None` if `device_id` does not answer.
+/// Returns `None` unless `device_id` answers in a wire version that can have a link.
 pub(crate) async fn query_health(fleet: &Fleet, device_id: DeviceId) -> Option<HealthReport> {
     if device_id == fleet.0.replica.device_id() {
         return Some(report_health(fleet, device_id).await);
@@ -58,11 +58,7 @@ async fn request_report(rpc: &RpcClient, device_id: DeviceId) -> Option<HealthRe
         Err(RpcError::Refused(_)) => {}
         result => return result.ok(),
     }
-    // A guest receives no handshake. Version 2 answers this request for any sender, and version 1 cannot decode it.
-    let wire_version = match rpc.send_request(device_id, QueryReinstatement).await {
-        Ok(_) => STABLE_WIRE_VERSION,
-        Err(RpcError::Refused(_)) => FIRST_WIRE_VERSION,
-        Err(_) => return None,
-    };
-    Some(HealthReport { wire_version, storage: None })
+    // Of the versions that refuse the request, only the stable one publishes its machine.
+    let is_stable = rpc.replica().read_log(|log| log.get_machine_id(device_id).is_some());
+    is_stable.then_some(HealthReport { wire_version: STABLE_WIRE_VERSION, storage: None })
 }

@@ -34,8 +34,6 @@ pub use crate::rpc::Backlog;
 use crate::rpc::{QueryHealth, RpcClient, RpcRouter};
 use crate::transport::Transport;
 
-/// The wire version of release 0.1.0, which gets no link.
-const FIRST_WIRE_VERSION: u16 = 1;
 /// The devices that one refresh asks besides the storage devices, at about 1 kB each way.
 const MAX_SAMPLED_DEVICE_COUNT: usize = 32;
 /// The age at which a status is renewed for a client that polls, such as the web page, and for one that waits.
@@ -145,14 +143,6 @@ impl Fleet {
         self.0.inventories.collect_inventories(INVENTORY_TIMEOUT).await;
     }
 
-    /// Returns the current devices that cannot receive an entry, because they have not been upgraded from release
-    /// 0.1.0. It asks each of them first, since an upgraded device may not have connected yet.
-    pub async fn list_incompatible_devices(&self) -> Vec<NamedDevice> {
-        let list_devices = || self.list_outdated_devices().into_iter().filter(|outdated| !outdated.is_compatible);
-        probe_devices(self, list_devices().map(|outdated| outdated.device.device_id).collect()).await;
-        list_devices().map(|outdated| outdated.device).collect()
-    }
-
     /// Asks the devices, since one that was upgraded may not have connected yet.
     pub async fn query_versions(&self, device_ids: Vec<DeviceId>) {
         probe_devices(self, device_ids).await;
@@ -161,7 +151,7 @@ impl Fleet {
     /// Returns `None` if the device has neither connected nor answered.
     pub fn get_wire_version(&self, device_id: DeviceId) -> Option<u16> {
         let Shared { replica, transport, .. } = &*self.0;
-        replica.read_log(|log| versions::get_wire_version(log, transport, replica.device_id(), device_id))
+        versions::get_wire_version(transport, replica.device_id(), device_id)
     }
 
     fn is_admin(&self) -> bool {
@@ -204,7 +194,7 @@ impl Fleet {
                 log.iter_current_device_ids().partition(|id| is_admin && is_required(id));
             let get_start_time = |device_id: &DeviceId| probes.get(device_id).map(|probe| probe.start_time);
             candidates.retain(|&id| {
-                versions::get_wire_version(log, transport, own_id, id).is_some_and(|version| version < WIRE_VERSION)
+                versions::get_wire_version(transport, own_id, id).is_some_and(|version| version < WIRE_VERSION)
                     || (is_admin && get_start_time(&id).is_none_or(|time| time.elapsed() >= PROBE_LIFETIME))
             });
             candidates.sort_by_key(get_start_time);

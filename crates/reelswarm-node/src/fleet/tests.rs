@@ -1,10 +1,10 @@
-//! The version that a device's entries and its handshakes imply.
+//! The devices that their handshakes show to be outdated.
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{AgreementKey, SigningKey};
 use reelswarm_log::Log;
-use reelswarm_log::{Author, DeviceInfo, Invitation, JoinRequest, Keyring, MachineId, Role, create_group};
+use reelswarm_log::{Author, Invitation, JoinRequest, Keyring, Role, create_group};
 use tokio::net::TcpListener;
 
 use super::versions::list_outdated_devices;
@@ -25,7 +25,7 @@ impl PeerDirectory for OpenDirectory {
 }
 
 #[tokio::test]
-async fn device_is_outdated_by_its_entries_or_its_handshake() {
+async fn device_is_outdated_by_its_handshake() {
     let rng = &mut StdRng::seed_from_u64(1);
     let [root_key, ana, ben] = [(); 3].map(|()| SigningKey::generate(rng));
     let (ana_id, ben_id) = (ana.device_id(), ben.device_id());
@@ -46,13 +46,7 @@ async fn device_is_outdated_by_its_entries_or_its_handshake() {
         )
     };
 
-    // A joiner's contacts have a `DeviceInfo` and no `Machine` either, so only a reconciled log is evidence.
-    for (key, expected) in [(&ben, vec![]), (&ana, vec![(ben_id, 1, false)])] {
-        let info = DeviceInfo { site: "london".into(), ..DeviceInfo::default() };
-        let entries = Author::new(&log, key, &keyring).set_device_info(info).unwrap();
-        insert_entries(&mut log, entries);
-        assert_eq!(list_versions(&log), expected);
-    }
+    assert_eq!(list_versions(&log), []);
     for (version, expected) in [
         (2, vec![(ben_id, 2, true)]),
         (WIRE_VERSION, vec![]),
@@ -62,7 +56,4 @@ async fn device_is_outdated_by_its_entries_or_its_handshake() {
         transport.record_peer_version(ben_id, version);
         assert_eq!(list_versions(&log), expected, "version={version}");
     }
-    let entries = Author::new(&log, &ben, &keyring).set_machine_id(MachineId::from_bytes([1; _])).unwrap();
-    insert_entries(&mut log, entries);
-    assert_eq!(list_versions(&log), []);
 }

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::arrival_times::list_witnessed_retractions;
 use super::pinned_files::list_known_files;
-use super::recent_retractions::{RetractionCache, has_expired_since_contact};
+use super::recent_retractions::RetractionCache;
 use crate::audit::AuditLog;
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
@@ -51,13 +51,7 @@ async fn answer_query(witnesses: &Witnesses, query: WitnessQuery) -> Result<Witn
             let ages = witnesses.read_retraction_ages(&file_refs).await?;
             answer.retraction_ages.0 = Some((witnesses.replica.read_replica(|replica| replica.grace_period()), ages));
         }
-        WitnessQuery::ExpiredFiles { file_refs, contact_age } => {
-            let mut ages = witnesses.read_retraction_ages(&file_refs).await?;
-            let grace_period = witnesses.replica.read_replica(|replica| replica.grace_period());
-            ages.retain(|_, age| has_expired_since_contact(*age, grace_period, contact_age));
-            answer.file_ids.extend(ages.into_keys());
-        }
-        WitnessQuery::Admissions(_) => {}
+        WitnessQuery::Reserved2 | WitnessQuery::Reserved3 => {}
     }
     Ok(answer)
 }

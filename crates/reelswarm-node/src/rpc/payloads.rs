@@ -36,14 +36,9 @@ pub(crate) enum WitnessQuery {
         device_id: DeviceId,
         ranges: ShareRanges,
     },
-    /// Only earlier development builds send it. The answer is empty, because they give out keys by the ages (B14).
-    Admissions(BTreeSet<DeviceId>),
-    /// Those of the files whose grace period has ended on the witness within the last `contact_age`. Only earlier
-    /// builds ask that.
-    ExpiredFiles {
-        file_refs: BTreeSet<FileRef>,
-        contact_age: Duration,
-    },
+    /// No release sends these two indexes, and none may reuse them.
+    Reserved2,
+    Reserved3,
     RetractionAges(BTreeSet<FileRef>),
 }
 
@@ -52,8 +47,8 @@ pub(crate) enum WitnessQuery {
 pub(crate) struct WitnessAnswer {
     pub file_ids: Vec<FileId>,
     pub retractions: Vec<WitnessedRetraction>,
-    /// Always empty. Earlier development builds cannot decode an answer without it.
-    admission_ages: Vec<(DeviceId, Duration)>,
+    /// Always empty. It keeps the position of the next field.
+    reserved: Vec<u8>,
     /// The witness's `grace_period`, and the seconds since each retraction arrived.
     pub retraction_ages: Appended<(Duration, BTreeMap<FileId, u64>)>,
 }

@@ -231,7 +231,7 @@ fn stable_release_follows_an_undo_at_the_removal_and_is_named_by_a_later_one() {
 
 #[test]
 #[ignore = "needs the binary of 06accbc"]
-fn removal_names_the_devices_of_the_first_release_and_reaches_them_after_their_upgrade() {
+fn removal_reaches_the_devices_of_the_first_release_after_their_upgrade() {
     let workspace = Workspace::new();
     let members = ["ana", "ben", "cleo", "dev", "eve"].map(|name| (name, Some(FIRST_BINARY_VARIABLE)));
     let [mut ana, mut ben, mut cleo, mut dev, _eve] = start_mixed_group(&workspace, members);
@@ -240,11 +240,7 @@ fn removal_names_the_devices_of_the_first_release_and_reaches_them_after_their_u
     ana.wait_for_json(&["members"], |reply| reply.to_string().matches("127.0.0.1").count() == 5);
     dev.stop_daemon();
     [&mut ana, &mut ben].into_iter().for_each(upgrade_node);
-    assert_eq!(wait_for_check(&ana, "error", &["release 0.1.0", "\"cleo\"", "\"dev\"", "\"eve\""]), Some(1));
-    ben.wait_for_json(&["status"], |status| status["warnings"].to_string().contains("release 0.1.0"));
-
-    let reply = ana.run_command(&["remove", "eve", "--force"]).expect_failure(1, "\"cleo\"");
-    assert_eq!(collect_field(&reply["unreached_devices"], "member"), ["cleo", "dev"]);
+    ana.run_json(&["remove", "eve", "--force"]);
     dev.start_daemon();
     [&mut cleo, &mut dev].into_iter().for_each(upgrade_node);
     assert_eq!(wait_for_equal_indexes(&[&ana, &ben, &cleo, &dev])["member_count"], 4);

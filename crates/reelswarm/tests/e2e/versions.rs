@@ -47,17 +47,15 @@ fn command_sends_no_request_to_a_daemon_of_another_version() {
 #[test]
 #[cfg(target_os = "linux")]
 #[ignore = "needs unprivileged user namespaces"]
-fn removal_fails_with_the_names_of_sleeping_devices_of_the_first_release() {
+fn admin_of_the_first_release_removes_devices_whose_version_is_unknown() {
     let workspace = Workspace::new();
     workspace.extract_archive(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/admin-directory-0.1.0.tar.gz"));
     let mut ana = workspace.create_node("ana");
     // The archive has fixed ports, which are free in a network namespace of its own.
     ana.start_daemon_after(&["unshare", "--map-root-user", "--net"], "ip link set lo up");
-    assert_eq!(crate::fleet::wait_for_check(&ana, "error", &["release 0.1.0", "\"ben\"", "\"cleo\""]), Some(1));
-    ana.wait_for_json(&["status"], |status| status["warnings"].to_string().contains("release 0.1.0"));
+    crate::fleet::wait_for_check(&ana, "ok", &["unknown version", "\"ben\"", "\"cleo\""]);
 
-    let reply = ana.run_command(&["remove", "ben", "--force"]).expect_failure(1, "no effect on \"cleo\"");
-    assert_eq!(crate::harness::collect_field(&reply["unreached_devices"], "member"), ["cleo"]);
+    ana.run_json(&["remove", "ben", "--force"]);
     assert_eq!(ana.run_json(&["status"])["member_count"], 2);
     ana.run_json(&["remove", "cleo", "--force"]);
 }

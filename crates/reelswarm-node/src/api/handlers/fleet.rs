@@ -4,11 +4,11 @@ use bytesize::ByteSize;
 
 use crate::api::Services;
 use crate::api::fleet_messages::{FleetReport, GetFleet};
-use crate::api::messages::{Change, Check, Severity};
-use crate::catalog::{NamedDevice, name_devices};
+use crate::api::messages::{Check, Severity};
+use crate::catalog::name_devices;
 use crate::error::NodeError;
-use crate::fleet::{Backlog, Capacity, DeviceCapacity, FleetStatus, LargestDevice, OutdatedDevice, StoreState};
-use crate::removal::{RemovalPlan, RemovedDevice};
+use crate::fleet::{Backlog, Capacity, DeviceCapacity, FleetStatus, LargestDevice, StoreState};
+use crate::removal::RemovedDevice;
 
 pub async fn get_fleet(services: &Services, _: GetFleet) -> Result<FleetReport, NodeError> {
     let status = services.fleet.wait_for_status().await;
@@ -22,27 +22,8 @@ pub fn list_fleet_warnings(services: &Services, is_admin: bool) -> impl Iterator
     checks.filter(move |check| is_shown(check.severity)).map(|check| check.message)
 }
 
-/// Reports a removal that is on disk, with the devices that cannot receive it.
-pub async fn report_removal(services: &Services, plan: RemovalPlan) -> Change<RemovalPlan> {
-    let (mut change, devices, ()) = tokio::join!(
-        services.report_change(plan),
-        services.fleet.list_incompatible_devices(),
-        services.fleet.collect_inventories()
-    );
-    change.result.warnings.extend((!devices.is_empty()).then(|| describe_incompatible_devices(devices.iter())));
-    Change { unreached_devices: devices, ..change }
-}
-
 pub fn list_fleet_checks(status: &FleetStatus) -> Vec<Check> {
     check_current_devices(status).into_iter().chain(check_removed_devices(&status.removed_devices)).collect()
-}
-
-pub(super) fn describe_incompatible_devices<'a>(devices: impl ExactSizeIterator<Item = &'a NamedDevice>) -> String {
-    format!(
-        "devices that run release 0.1.0 receive no shares and no removals from upgraded ones, so a removed member can \
-         read what they share; upgrade or remove {}",
-        name_devices(devices)
-    )
 }
 
 fn format_size(size_bytes: u64) -> String {
@@ -50,7 +31,12 @@ fn format_size(size_bytes: u64) -> String {
 }
 
 fn check_current_devices(status: &FleetStatus) -> Vec<Check> {
-    let mut checks = check_versions(&status.outdated_devices);
+    let mut checks = Vec::new();
+    if !status.outdated_devices.is_empty() {
+        let names = name_devices(status.outdated_devices.iter().map(|outdated| &outdated.device));
+        let message = format!("other devices run a later version of reelswarm; upgrade {names}");
+        checks.push(Check::new("upgrade", Severity::Warning, message));
+    }
     if !status.unknown_version_devices.is_empty() {
         let names = name_devices(status.unknown_version_devices.iter());
         let message = format!("devices that do not answer have an unknown version, and may need an upgrade: {names}");
@@ -61,21 +47,6 @@ fn check_current_devices(status: &FleetStatus) -> Vec<Check> {
         checks.extend(capacity.devices.iter().filter_map(check_store));
         checks.extend(capacity.largest_device.as_ref().and_then(check_largest_device));
         checks.extend(check_backlog(capacity.backlog));
-    }
-    checks
-}
-
-fn check_versions(devices: &[OutdatedDevice]) -> Vec<Check> {
-    let (compatible, incompatible): (Vec<_>, Vec<_>) = devices.iter().partition(|outdated| outdated.is_compatible);
-    let mut checks = Vec::new();
-    if !incompatible.is_empty() {
-        let message = describe_incompatible_devices(incompatible.iter().map(|outdated| &outdated.device));
-        checks.push(Check::new("upgrade", Severity::Error, message));
-    }
-    if !compatible.is_empty() {
-        let names = name_devices(compatible.iter().map(|outdated| &outdated.device));
-        let message = format!("other devices run a later version of reelswarm; upgrade {names}");
-        checks.push(Check::new("upgrade", Severity::Warning, message));
     }
     checks
 }

@@ -3,7 +3,6 @@
 use reelswarm_log::RemovalTarget;
 use reelswarm_proto::version::STABLE_WIRE_VERSION;
 
-use super::fleet::{describe_incompatible_devices, report_removal};
 use crate::admission::{DEFAULT_INVITATION_LIFETIME, Invitation, UnusedInvitation};
 use crate::api::Services;
 use crate::api::messages::{
@@ -39,11 +38,7 @@ pub async fn revoke_invitation(services: &Services, request: RevokeInvitation) -
 pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Result<RemovalPlan, NodeError> {
     let mut plan = build_removal_plan(services, &request.0).await?;
     plan.predict_losses(&services.replica).await;
-    let mut devices = services.fleet.list_outdated_devices();
-    devices.retain(|outdated| !outdated.is_compatible);
-    let warning =
-        (!devices.is_empty()).then(|| describe_incompatible_devices(devices.iter().map(|other| &other.device)));
-    plan.warnings.extend(warning);
+
     Ok(plan)
 }
 
@@ -80,7 +75,7 @@ pub async fn remove_member(services: &Services, request: RemoveMember) -> Result
     let mut plan = build_removal_plan(services, &request).await?;
     execute_removal(&services.removals, &mut plan, request.is_forced, request.root_key_path.as_deref()).await?;
     drop(guard);
-    Ok(report_removal(services, plan).await)
+    Ok(tokio::join!(services.report_change(plan), services.fleet.collect_inventories()).0)
 }
 
 pub async fn list_unconfirmed(services: &Services, request: ListUnconfirmed) -> Result<EffectList, NodeError> {
