@@ -32,7 +32,7 @@ pub enum InsertOutcome {
     /// A retained entry supersedes it.
     Obsolete,
     /// Its author has no known admission. It waits in a bounded pool and appears in the `added` list of the insertion
-    /// that releases it. It must not be persisted or relayed before then.
+    /// that releases it. It must not be persisted or forwarded before then.
     Postponed,
     /// The filter of [`Log::insert_filtered`] refused it.
     Refused,

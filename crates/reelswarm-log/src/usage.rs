@@ -41,7 +41,7 @@ pub struct Charge {
     /// The device that delivered the entry, if it is known.
     pub peer: Option<DeviceId>,
     /// Whether `peer` belongs to another member than the author.
-    pub is_relayed: bool,
+    pub is_forwarded: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -130,13 +130,13 @@ impl UsageTable {
         let mut usage = DeviceUsage::new(account, is_admin);
         usage.add_entry(entry);
         let peer_usage = peer.and_then(|peer| self.devices.get(&peer));
-        let is_relayed = peer_usage.is_some_and(|usage| usage.account.member_id != account.member_id);
+        let is_forwarded = peer_usage.is_some_and(|usage| usage.account.member_id != account.member_id);
         let (cost_bytes, used_bytes) = (usage.get_cost(), self.get_used_bytes(account));
         let member_device_count = self.current_device_counts[&account.member_id];
         let retained_bytes = cost_bytes + get_retention_cost(entry);
         let kind = entry.kind();
         let charge =
-            Charge { kind, account, cost_bytes, retained_bytes, used_bytes, member_device_count, peer, is_relayed };
+            Charge { kind, account, cost_bytes, retained_bytes, used_bytes, member_device_count, peer, is_forwarded };
         (cost_bytes > 0).then_some(charge)
     }
 

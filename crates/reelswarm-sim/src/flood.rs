@@ -80,7 +80,7 @@ async fn flood_peers(flooder: Arc<Flooder>, duration: Duration) -> Result<FloodR
         next_number += ENTRIES_PER_MESSAGE;
         tokio::spawn(async move {
             let entries = (0..ENTRIES_PER_MESSAGE).map(|offset| flooder.create_entry(first_number + offset)).collect();
-            send_message(&transport, peer, SyncMessage::Relay { sequence: 1, entries });
+            send_message(&transport, peer, SyncMessage::Submit { sequence: 1, entries });
         });
     };
     flooder.log.iter_current_device_ids().filter(|peer| *peer != own_device).for_each(&mut send_entries);
@@ -89,7 +89,7 @@ async fn flood_peers(flooder: Arc<Flooder>, duration: Duration) -> Result<FloodR
     while let Ok(Some(event)) = tokio::time::timeout_at(deadline, events.control.recv()).await {
         match event {
             LinkEvent::Message(peer, bytes) => match ControlMessage::from_bytes(&bytes) {
-                Some(ControlMessage::Sync(SyncMessage::RelayReply { .. })) => {
+                Some(ControlMessage::Sync(SyncMessage::SubmitReply { .. })) => {
                     report.delivered_count += ENTRIES_PER_MESSAGE;
                     send_entries(peer);
                 }

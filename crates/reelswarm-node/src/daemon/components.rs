@@ -21,7 +21,7 @@ use crate::removal::{
     CacheReview, ErasureChecker, Removals, RescueReceiver, RescueUploader, run_cache_reviews, run_rescue_receiver,
 };
 use crate::replica::{self, DriverHooks, ReplicaHandle, run_driver};
-use crate::retention::{Retention, Witnesses, run_recovery_server, run_retained_pin_replication};
+use crate::retention::{Retention, Witnesses, run_retained_pin_replication, run_retention_server};
 use crate::rpc::{RpcClient, RpcRouter};
 use crate::sharing::{Shares, run_share_monitor};
 use crate::tasks::BackgroundTasks;
@@ -187,7 +187,7 @@ impl Components {
         let retention = Retention::new(rpc.clone(), copies.clone(), piece_sender.clone());
         let (rescue_sender, rescue_streams) = mpsc::channel(1);
         tasks.spawn(run_retained_pin_replication(retention.clone()));
-        tasks.spawn(run_recovery_server(retention, streams, rescue_sender));
+        tasks.spawn(run_retention_server(retention, streams, rescue_sender));
         let receiver =
             RescueReceiver { replica: replica.clone(), copies: copies.clone(), transfers: self.transfers.clone() };
         tasks.spawn(run_rescue_receiver(receiver, rescue_streams));

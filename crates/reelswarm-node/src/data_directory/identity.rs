@@ -1,4 +1,4 @@
-//! The files that cannot be recovered from other devices: the device's keys and the group's root key.
+//! The files that cannot be rebuilt from other devices: the device's keys and the group's root key.
 
 use std::path::Path;
 

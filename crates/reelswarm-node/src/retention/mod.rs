@@ -29,7 +29,7 @@ pub(crate) use self::pin_search::{list_recoverable_pins, resolve_references};
 pub(crate) use self::pinned_files::{identify_pins, remove_expired_files};
 pub(crate) use self::replication::run_retained_pin_replication;
 pub(crate) use self::search::RecoverySearch;
-pub(crate) use self::server::run_recovery_server;
+pub(crate) use self::server::run_retention_server;
 pub use self::views::RecoverableFile;
 pub use self::witnesses::Witnesses;
 use crate::copies::Copies;

@@ -23,7 +23,7 @@ const MAX_REQUEST_COUNT: usize = 256;
 const MAX_UPLOAD_COUNT: usize = 16;
 
 /// Answers the `streams` of current devices, and passes the others to `rescue_streams`.
-pub(crate) async fn run_recovery_server(
+pub(crate) async fn run_retention_server(
     retention: Retention,
     mut streams: mpsc::Receiver<UploadStream>,
     rescue_streams: mpsc::Sender<UploadStream>,

@@ -67,7 +67,7 @@ pub fn init_group(
 ) -> Result<Enrollment, NodeError> {
     let setup = PendingSetup::begin(directory, network, &[])?;
     let rng = &mut rand::rng();
-    let exported_key = root_key_path.map(|path| root_key::recover_export(directory, path)).transpose()?.flatten();
+    let exported_key = root_key_path.map(|path| root_key::load_export(directory, path)).transpose()?.flatten();
     let is_exported = exported_key.is_some();
     let root_key = exported_key.unwrap_or_else(|| SigningKey::generate(rng));
     let keyring = Keyring::new(setup.signing_key.device_id(), setup.agreement_key.clone());

@@ -33,7 +33,7 @@ pub(super) fn get_pending_export_path(directory: &DataDirectory) -> PathBuf {
 }
 
 /// Returns the key that an interrupted `init` of `directory` has exported to `path`. Deletes an export that it left empty.
-pub(super) fn recover_export(directory: &DataDirectory, path: &Path) -> Result<Option<SigningKey>, NodeError> {
+pub(super) fn load_export(directory: &DataDirectory, path: &Path) -> Result<Option<SigningKey>, NodeError> {
     let content = read_optional_file(&get_pending_export_path(directory))?;
     let Some(export) = content.and_then(|content| PendingExport::decode(&content).ok()) else { return Ok(None) };
     if let Ok(root_key) = read_group_root_key(path, Some(export.root_id)) {
@@ -50,7 +50,7 @@ pub(super) fn recover_export(directory: &DataDirectory, path: &Path) -> Result<O
     Ok(None)
 }
 
-/// Exports the root key of a group that does not exist yet, so that [`recover_export`] finds it after a crash.
+/// Exports the root key of a group that does not exist yet, so that [`load_export`] finds it after a crash.
 pub(super) fn export_new_root_key(
     directory: &DataDirectory,
     root_key: &SigningKey,

@@ -35,9 +35,9 @@ const GROWTH_DIVISOR: u64 = 3;
 const GROWTH_PERIOD: Duration = Duration::from_secs(120);
 /// The end of the quota that is part of no allowance, for the variance of random acceptance: 8 of the largest entries.
 const QUOTA_MARGIN_BYTES: u64 = 2 << 20;
-/// Relayed entries are taken freely up to this multiple of the quota, which is reached only by members that collude,
+/// Forwarded entries are taken freely up to this multiple of the quota, which is reached only by members that collude,
 /// or by one that floods more than two sides of a partition.
-const RELAYED_QUOTA_FACTOR: u64 = 2;
+const FORWARDED_QUOTA_FACTOR: u64 = 2;
 /// Applies beyond that. The burst holds the largest admission with its additional cost.
 const EXCESS_RATE: Rate = Rate {
     burst_tokens: reelswarm_log::MAX_ENTRY_BYTES as u64 + reelswarm_log::ADMISSION_COST_BYTES,
@@ -173,8 +173,8 @@ impl Intake {
     ) -> bool {
         let (founder_id, total_bytes) = (charge.account.member_id.founder(), charge.used_bytes + charge.cost_bytes);
         let quota_bytes = charge.account.quota_bytes();
-        if charge.is_relayed {
-            return total_bytes <= RELAYED_QUOTA_FACTOR * quota_bytes
+        if charge.is_forwarded {
+            return total_bytes <= FORWARDED_QUOTA_FACTOR * quota_bytes
                 || self.excess_limiter.take_tokens(founder_id, charge.cost_bytes, now);
         }
         if total_bytes > quota_bytes {
@@ -237,7 +237,7 @@ mod tests {
             used_bytes,
             member_device_count: 1,
             peer: None,
-            is_relayed: false,
+            is_forwarded: false,
         }
     }
 
@@ -346,9 +346,9 @@ mod tests {
     }
 
     #[test]
-    fn entries_that_an_accomplice_relays_are_slowed_but_never_refused_for_good() {
+    fn entries_that_an_accomplice_forwards_are_slowed_but_never_refused_for_good() {
         let count_bytes = |used_bytes, duration_seconds| {
-            let charge = Charge { is_relayed: true, ..create_charge(1024, used_bytes) };
+            let charge = Charge { is_forwarded: true, ..create_charge(1024, used_bytes) };
             count_accepted_bytes(charge, &[Source::Unsolicited], 2000, 0, duration_seconds)
         };
         assert_eq!(count_bytes(0, 0), 2 * MEMBER_QUOTA_BYTES + EXCESS_RATE.burst_tokens);

@@ -124,11 +124,13 @@ pub enum SyncMessage {
         short_ids: Vec<ShortId>,
     },
     /// An acknowledged `Push` from the author to another site. Without entries, it only tests reachability.
-    Relay {
+    #[serde(rename = "Relay")]
+    Submit {
         sequence: u32,
         entries: Vec<PushedEntry>,
     },
-    RelayReply {
+    #[serde(rename = "RelayReply")]
+    SubmitReply {
         sequence: u32,
     },
     QueryRanges {
@@ -166,9 +168,9 @@ impl SyncMessage {
             | Self::ProbeReply { .. }
             | Self::Unsubscribe
             | Self::SetChanged { .. }
-            | Self::RelayReply { .. }
+            | Self::SubmitReply { .. }
             | Self::Backlog { .. } => true,
-            Self::Push { entries } | Self::Relay { entries, .. } | Self::Entries { entries, .. } => {
+            Self::Push { entries } | Self::Submit { entries, .. } | Self::Entries { entries, .. } => {
                 is_valid_payload(entries.len(), entries.iter().map(|entry| entry.encoding.len()).sum())
             }
             Self::Announce { short_ids } => short_ids.len() <= MAX_ANNOUNCED_IDS,

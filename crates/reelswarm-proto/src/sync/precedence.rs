@@ -16,7 +16,7 @@ const SILENCE_THRESHOLD: Duration = Duration::from_secs(10);
 /// How long one notice is in force. It covers the next notice, or the gossip of the last entries.
 const NOTICE_DURATION: Duration = Duration::from_secs(3);
 /// For this long after a notice, a device that is still behind takes precedence again by itself.
-const RECOVERY_DURATION: Duration = Duration::from_secs(20);
+const CONVERGENCE_DURATION: Duration = Duration::from_secs(20);
 /// A device sends notices at most this often, so several sessions in a site cost no more than one.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// Covers the notices that can be in transit in a site.
@@ -32,7 +32,7 @@ pub(super) struct Precedence {
     nonces: VecDeque<u32>,
     next_notice_time: Duration,
     end_time: Duration,
-    recovery_end_time: Duration,
+    convergence_end_time: Duration,
     budget: TokenBucket,
 }
 
@@ -41,8 +41,8 @@ impl Precedence {
         now < self.end_time
     }
 
-    pub fn is_recovering(&self, now: Duration) -> bool {
-        now < self.recovery_end_time
+    pub fn is_converging(&self, now: Duration) -> bool {
+        now < self.convergence_end_time
     }
 
     pub fn record_arrival(&mut self, site: SiteId, now: Duration) {
@@ -66,7 +66,7 @@ impl Precedence {
             self.nonces.pop_front();
         }
         self.nonces.push_back(nonce);
-        self.recovery_end_time = now + RECOVERY_DURATION;
+        self.convergence_end_time = now + CONVERGENCE_DURATION;
         self.extend(now);
         let is_due = self.is_notice_due(now);
         if is_due {

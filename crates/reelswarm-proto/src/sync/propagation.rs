@@ -1,6 +1,6 @@
 //! Finds out whether another device has stored an entry of this device.
 //!
-//! Gossip is not acknowledged, and a `RelayReply` precedes verification. The author therefore pulls the entry back from
+//! Gossip is not acknowledged, and a `SubmitReply` precedes verification. The author therefore pulls the entry back from
 //! its neighbours: only a device that has inserted the entry can answer.
 
 use std::collections::BTreeSet;

@@ -165,7 +165,7 @@ fn syncing_device_limits_a_peer_that_it_did_not_draw() {
                 used_bytes,
                 member_device_count: 1,
                 peer,
-                is_relayed: false,
+                is_forwarded: false,
             };
             !nodes[0].1.accept_charge(charge, now)
         };

@@ -53,7 +53,7 @@ pub(super) const FAULT_WEIGHTS: [(Fault, u32); 14] = [
 
 /// Ends a fault. Each index is that of a machine.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Recovery {
+pub(super) enum FaultEnd {
     Start(usize),
     Resume(usize),
     FreeDisk(usize),
@@ -75,16 +75,16 @@ impl World {
             Fault::Crash => self.restart_machine(machine_index),
             Fault::Pause => {
                 machine.get_process().deferred_events = Some(Vec::new());
-                self.schedule_recovery(Recovery::Resume(machine_index));
+                self.schedule_fault_end(FaultEnd::Resume(machine_index));
             }
             Fault::Partition | Fault::OneWayPartition => self.partition_network(fault == Fault::OneWayPartition),
             Fault::LossyNetwork => {
                 self.network.error_probability = self.rng.random_range(0.01..0.3);
-                self.schedule_recovery(Recovery::EndLoss);
+                self.schedule_fault_end(FaultEnd::EndLoss);
             }
             Fault::FullDisk => {
                 self.set_disk_full(machine_index, true);
-                self.schedule_recovery(Recovery::FreeDisk(machine_index));
+                self.schedule_fault_end(FaultEnd::FreeDisk(machine_index));
             }
             Fault::LowQuota => {
                 machine.settings.quota_bytes = Some(self.rng.random_range(0..12) * MIN_PIECE_BYTES as u64);
@@ -117,14 +117,14 @@ impl World {
         Ok(())
     }
 
-    fn schedule_recovery(&mut self, recovery: Recovery) {
-        let delay = self.draw_delay(if matches!(recovery, Recovery::Start(_)) { 100 } else { 1000 }, 60_000);
-        self.schedule_event(delay, WorldEvent::Scenario(recovery));
+    fn schedule_fault_end(&mut self, fault_end: FaultEnd) {
+        let delay = self.draw_delay(if matches!(fault_end, FaultEnd::Start(_)) { 100 } else { 1000 }, 60_000);
+        self.schedule_event(delay, WorldEvent::Scenario(fault_end));
     }
 
     fn restart_machine(&mut self, machine_index: usize) {
         self.crash_process(machine_index);
-        self.schedule_recovery(Recovery::Start(machine_index));
+        self.schedule_fault_end(FaultEnd::Start(machine_index));
     }
 
     /// Machines on the third side reach both others, so reachability is not transitive.
@@ -137,7 +137,7 @@ impl World {
         };
         let partition_id = self.allocate_id();
         self.network.partitions.insert(partition_id, pairs.filter(is_blocked).collect());
-        self.schedule_recovery(Recovery::HealPartition { partition_id });
+        self.schedule_fault_end(FaultEnd::HealPartition { partition_id });
     }
 
     fn set_disk_full(&mut self, machine_index: usize, is_disk_full: bool) {
@@ -161,16 +161,16 @@ impl World {
         self.drain_actions(machine_index)
     }
 
-    pub fn apply_recovery(&mut self, recovery: Recovery) -> CheckResult {
-        match recovery {
-            Recovery::Start(machine_index) => self.start_process(machine_index)?,
-            Recovery::Resume(machine_index) => {
+    pub fn end_fault(&mut self, fault_end: FaultEnd) -> CheckResult {
+        match fault_end {
+            FaultEnd::Start(machine_index) => self.start_process(machine_index)?,
+            FaultEnd::Resume(machine_index) => {
                 self.trace_event(machine_index, format_args!("resumes"));
                 self.resume_process(machine_index)?;
             }
-            Recovery::FreeDisk(machine_index) => self.set_disk_full(machine_index, false),
-            Recovery::HealPartition { partition_id } => _ = self.network.partitions.remove(&partition_id),
-            Recovery::EndLoss => self.network.error_probability = 0.0,
+            FaultEnd::FreeDisk(machine_index) => self.set_disk_full(machine_index, false),
+            FaultEnd::HealPartition { partition_id } => _ = self.network.partitions.remove(&partition_id),
+            FaultEnd::EndLoss => self.network.error_probability = 0.0,
         }
         Ok(())
     }
@@ -179,8 +179,8 @@ impl World {
     pub fn heal_faults(&mut self) -> CheckResult {
         self.trace_event(FOUNDER_INDEX, format_args!("all faults end"));
         for event in self.events.extract_events(|event| matches!(event, WorldEvent::Scenario(_))) {
-            if let WorldEvent::Scenario(recovery) = event {
-                self.apply_recovery(recovery)?;
+            if let WorldEvent::Scenario(fault_end) = event {
+                self.end_fault(fault_end)?;
             }
         }
         for machine_index in 0..self.machines.len() {

@@ -11,7 +11,7 @@ use reelswarm_log::{DeviceInfo, LogChange};
 use reelswarm_proto::replica::{CommandOutput, ReplicaError, Settings, WriteBatch};
 use reelswarm_proto::transfer::TransferKind;
 
-use super::injection::{FAULT_WEIGHTS, Recovery};
+use super::injection::{FAULT_WEIGHTS, FaultEnd};
 use super::oracle::Oracle;
 use super::transfer::{TransferEvent, TransferPacket, Transfers};
 use super::workload::{Continuation, OPERATION_WEIGHTS};
@@ -88,7 +88,7 @@ impl World {
 
 impl Scenario for Faults {
     type Oracle = Oracle;
-    type Event = Recovery;
+    type Event = FaultEnd;
     type Continuation = Continuation;
     type Transfers = Transfers;
     type TransferEvent = TransferEvent;
@@ -101,8 +101,8 @@ impl Scenario for Faults {
         world.add_machine(device);
     }
 
-    fn handle_event(world: &mut World, recovery: Recovery) -> CheckResult {
-        world.apply_recovery(recovery)
+    fn handle_event(world: &mut World, fault_end: FaultEnd) -> CheckResult {
+        world.end_fault(fault_end)
     }
 
     fn complete_command(

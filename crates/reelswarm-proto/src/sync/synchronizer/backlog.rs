@@ -36,7 +36,7 @@ impl Synchronizer {
         // A device with a slow link needs longer than its site.
         let has_slow_session =
             || self.reconciler.sessions.values().any(|session| self.now >= session.start_time + SLOW_SESSION_DURATION);
-        if self.precedence.is_recovering(self.now) && (self.is_awaiting_backlog() || has_slow_session()) {
+        if self.precedence.is_converging(self.now) && (self.is_awaiting_backlog() || has_slow_session()) {
             self.precedence.extend(self.now);
         }
         // A device that has just started or woken lacks only what its site already has.

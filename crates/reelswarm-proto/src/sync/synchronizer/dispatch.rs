@@ -15,7 +15,7 @@ const MISMATCH_DELAY: Duration = Duration::from_millis(200);
 /// The interval between sessions with neighbours while gossip never settles.
 const BUSY_SESSION_INTERVAL: Duration = Duration::from_secs(8);
 /// The same after a heal. A device that has missed gossip should notice that while transfers are paused.
-const RECOVERY_SESSION_INTERVAL: Duration = Duration::from_secs(2);
+const BACKLOG_SESSION_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Synchronizer {
     pub fn handle_message(&mut self, peer: DeviceId, message: SyncMessage, reader: &impl EntryReader, now: Duration) {
@@ -78,13 +78,13 @@ impl Synchronizer {
                 let entry_ids: Vec<_> = short_ids.iter().filter_map(|&id| self.index.resolve_short_id(id)).collect();
                 push_entries(peer, &entry_ids, reader, &mut self.outbox);
             }
-            SyncMessage::Relay { sequence, entries } => {
+            SyncMessage::Submit { sequence, entries } => {
                 self.handle_push(peer, entries);
-                self.outbox.send_message(peer, SyncMessage::RelayReply { sequence });
+                self.outbox.send_message(peer, SyncMessage::SubmitReply { sequence });
             }
-            SyncMessage::RelayReply { sequence } => {
+            SyncMessage::SubmitReply { sequence } => {
                 self.record_reply(peer);
-                self.relay.handle_reply(peer, sequence, &self.peers);
+                self.submitter.handle_reply(peer, sequence, &self.peers);
             }
             SyncMessage::QueryRanges { request_id, partition, salt, ranges } => {
                 let successor_ids = self.successors.take_successors(peer, salt, &self.index, now);
@@ -172,7 +172,7 @@ impl Synchronizer {
             self.reconciler.add_candidate(peer, summary, self.now, Necessity::Required);
             return;
         }
-        let interval = if self.has_backlog() { RECOVERY_SESSION_INTERVAL } else { BUSY_SESSION_INTERVAL };
+        let interval = if self.has_backlog() { BACKLOG_SESSION_INTERVAL } else { BUSY_SESSION_INTERVAL };
         let is_mismatch_expected =
             is_neighbour && self.is_gossip_active() && self.now < self.reconciler.last_start_time + interval;
         // A syncing peer sends `SetChanged` once it has dropped its superseded entries.
@@ -190,8 +190,8 @@ impl Synchronizer {
     fn postpone_large_session(&mut self, peer: DeviceId) {
         let is_remote_sample = self.is_remote_sample(peer);
         // After a heal, writes continue and gossip never settles, so only the backlog's own entries are awaited.
-        let is_recovering = self.precedence.is_recovering(self.now);
-        let is_gossip_pending = if is_recovering { self.is_awaiting_backlog() } else { self.is_gossip_active() };
+        let is_converging = self.precedence.is_converging(self.now);
+        let is_gossip_pending = if is_converging { self.is_awaiting_backlog() } else { self.is_gossip_active() };
         if !self.is_up_to_date() || !(is_remote_sample || is_gossip_pending) {
             return;
         }
@@ -203,8 +203,8 @@ impl Synchronizer {
         if is_remote_sample {
             self.reconciler.add_suppressible_candidate(peer, summary, &mut self.peers, self.now);
             self.reconciler.store_postponed_session(peer, session);
-        } else if is_recovering {
-            self.reconciler.add_candidate(peer, summary, self.now + RECOVERY_SESSION_INTERVAL, Necessity::Postponable);
+        } else if is_converging {
+            self.reconciler.add_candidate(peer, summary, self.now + BACKLOG_SESSION_INTERVAL, Necessity::Postponable);
         } else {
             self.reconciler.add_candidate(peer, summary, self.now + BUSY_SESSION_INTERVAL, Necessity::Required);
         }

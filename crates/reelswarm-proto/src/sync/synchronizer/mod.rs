@@ -25,7 +25,7 @@ use super::precedence::Precedence;
 use super::propagation::PropagationTracker;
 use super::pulls::{MAX_PULLS_PER_PEER, PullTable};
 use super::reconciler::Reconciler;
-use super::relay::Relay;
+use super::submission::Submitter;
 use super::successors::SuccessorTable;
 use super::verification::VerificationQueue;
 use super::{BatchId, EntryClass, EntryOrigin, EntryReader, EntrySummary, IndexOrigin, Outbox, SyncAction, SyncState};
@@ -46,7 +46,7 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Neighbours' roots are expected to differ for this long after an entry was gossiped.
 const GOSSIP_SETTLING_TIME: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-const RELAY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SUBMISSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The synchronization state machine of one device. See the module documentation for the caller's obligations.
@@ -57,7 +57,7 @@ pub struct Synchronizer {
     neighbours: Neighbours,
     gossip: Gossip,
     pulls: PullTable,
-    relay: Relay,
+    submitter: Submitter,
     propagation: PropagationTracker,
     reconciler: Reconciler,
     successors: SuccessorTable,
@@ -95,7 +95,7 @@ impl Synchronizer {
             neighbours: Neighbours::default(),
             gossip: Gossip::default(),
             pulls: PullTable::default(),
-            relay: Relay::default(),
+            submitter: Submitter::default(),
             propagation: PropagationTracker::default(),
             reconciler: Reconciler::default(),
             successors: SuccessorTable::default(),
@@ -143,7 +143,7 @@ impl Synchronizer {
     /// Returns the longest time until the next [`Self::poll_actions`] that keeps the timers accurate.
     pub fn get_poll_interval(&self) -> Duration {
         // The timeouts of pulls and sessions rarely expire, and tolerate the idle interval.
-        let interval = if self.relay.is_idle() { IDLE_POLL_INTERVAL } else { RELAY_POLL_INTERVAL };
+        let interval = if self.submitter.is_idle() { IDLE_POLL_INTERVAL } else { SUBMISSION_POLL_INTERVAL };
         let delays = [self.gossip.get_flush_delay(self.now), self.reconciler.get_start_delay(self.now)];
         delays.into_iter().flatten().fold(interval.min(self.propagation.get_poll_interval()), Duration::min)
     }
@@ -181,14 +181,14 @@ impl Synchronizer {
         let mut sources = self.pulls.remove_pull(entry.entry_id.into());
         match origin {
             EntryOrigin::Disk => return,
-            EntryOrigin::Local => self.relay.enqueue_entry(entry, self.gossip.is_storm(), &self.peers),
+            EntryOrigin::Local => self.submitter.enqueue_entry(entry, self.gossip.is_storm(), &self.peers),
             EntryOrigin::External => {}
             EntryOrigin::Batch(batch_id) => {
                 let Some(batch) = self.verification.get_batch(batch_id) else { return };
                 sources.push(batch.peer);
                 let author_site = self.peers.get_site(entry.author);
                 // Every author on this side of a healed partition gets this entry, so none of them dials.
-                self.relay.resume_queues(false, |site| author_site == Some(site));
+                self.submitter.resume_queues(false, |site| author_site == Some(site));
                 self.reconciler.record_arrival(author_site, &self.peers);
                 author_site.into_iter().for_each(|site| self.precedence.record_arrival(site, self.now));
                 if batch.is_from_session {
@@ -279,7 +279,7 @@ impl Synchronizer {
         for &entry_id in valid_ids {
             self.pulls.remove_pull(entry_id.into());
             if batch.is_from_session && !self.index.contains(entry_id) {
-                // A refused entry has to be requested from the next peer, which may relay it.
+                // A refused entry has to be requested from the next peer, which may forward it.
                 if self.reconciler.sessions.get(&batch.peer).is_some_and(|session| !session.has_refusals) {
                     self.verification.decline_entry(entry_id, now);
                 }
@@ -310,7 +310,7 @@ impl Synchronizer {
         self.neighbours.is_backlog_queued = self.has_backlog();
         self.neighbours.poll_timers(summary, needs_ready_peer, &mut self.peers, &mut self.outbox, now);
         self.poll_catch_up(summary);
-        self.relay.poll_queues(reader, &mut self.peers, &mut self.outbox, now);
+        self.submitter.poll_queues(reader, &mut self.peers, &mut self.outbox, now);
         self.gossip.flush_queues(reader, &self.neighbours, &self.peers, &mut self.outbox, now);
         self.pulls.poll_requests(&self.peers, &mut self.outbox, now);
         self.propagation.poll_pulls(&self.neighbours, &mut self.outbox, now);

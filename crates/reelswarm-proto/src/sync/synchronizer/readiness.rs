@@ -281,7 +281,7 @@ impl Synchronizer {
         (self.state, self.partial_reconciliations) = (state, PartialReconciliations::default());
         if state == SyncState::Ready && !was_up_to_date {
             (self.has_reconciled, self.is_resuming) = (true, false);
-            self.relay.resume_queues(!self.gossip.is_storm(), |_| true);
+            self.submitter.resume_queues(!self.gossip.is_storm(), |_| true);
             // Ready peers did not pull from this device while it was syncing.
             self.has_unannounced_entries = true;
             self.report_unannounced_entries();

@@ -68,7 +68,7 @@ pub struct Traffic {
     pub listed_id_counts_by_site: BTreeMap<usize, usize>,
     /// These two include lost messages.
     pub cross_site_probe_count: usize,
-    pub relay_dial_count: usize,
+    pub submission_dial_count: usize,
 }
 
 pub struct Cluster {
@@ -233,7 +233,7 @@ impl Cluster {
         self.traffic.wire_bytes += MESSAGE_OVERHEAD_BYTES + postcard::to_stdvec(&message).unwrap().len();
         match &message {
             SyncMessage::Probe { .. } if is_cross_site => self.traffic.cross_site_probe_count += 1,
-            SyncMessage::Relay { sequence: 0, .. } => self.traffic.relay_dial_count += 1,
+            SyncMessage::Submit { sequence: 0, .. } => self.traffic.submission_dial_count += 1,
             SyncMessage::RangeReplies { replies, .. } => {
                 let count_ids = |reply: &_| if let RangeReply::Ids(ids) = reply { ids.len() } else { 0 };
                 for id_count in replies.iter().map(count_ids).filter(|&id_count| id_count > 0) {
@@ -253,7 +253,7 @@ impl Cluster {
         }
         let arrival_time = self.links.transmit_message([sender, receiver], is_cross_site, self.now);
         let copy_count = match &message {
-            SyncMessage::Push { entries } | SyncMessage::Relay { entries, .. } => entries.len(),
+            SyncMessage::Push { entries } | SyncMessage::Submit { entries, .. } => entries.len(),
             SyncMessage::Entries { entries, .. } => entries.len(),
             _ => 0,
         };

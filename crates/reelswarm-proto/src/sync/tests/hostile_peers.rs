@@ -115,7 +115,7 @@ fn mutated_messages_cause_no_panic_and_no_oversized_reply() {
         SyncMessage::Announce { short_ids: short_ids.clone() },
         SyncMessage::Pull { short_ids },
         SyncMessage::GetEntries { request_id: 0, entry_ids },
-        SyncMessage::Relay { sequence: 1, entries: Vec::new() },
+        SyncMessage::Submit { sequence: 1, entries: Vec::new() },
     ];
     let mut queued_messages = Vec::new();
     let mut decoded_count = 0;

@@ -186,7 +186,7 @@ fn bulk_load_takes_membership_first_and_resumes_with_another_peer() {
 }
 
 #[test]
-fn author_relays_again_what_it_published_while_isolated() {
+fn author_submits_again_what_it_published_while_isolated() {
     let mut cluster = start_cluster(60, SITE_COUNT);
     cluster.is_blocked = |first, second| first == 0 || second == 0;
     cluster.publish_entry(0, Urgent);

@@ -54,7 +54,7 @@ fn continuing_storm_does_not_suppress_the_backlog() {
 }
 
 #[test]
-fn storm_causes_no_dials_for_background_entries_or_suspended_relays() {
+fn storm_causes_no_dials_for_background_entries_or_suspended_submissions() {
     let (mut cluster, _) = start_partitioned_cluster();
     (0..DEVICE_COUNT).for_each(|author| _ = cluster.publish_entry(author, Urgent));
     cluster.advance_seconds(50);
@@ -65,7 +65,7 @@ fn storm_causes_no_dials_for_background_entries_or_suspended_relays() {
     cluster.is_blocked = |_, _| false;
     run_storm(&mut cluster, 0..100);
     cluster.run_until(10, Cluster::is_converged);
-    assert_eq!(cluster.traffic.relay_dial_count, 0);
+    assert_eq!(cluster.traffic.submission_dial_count, 0);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn authors_dial_neither_a_site_that_does_not_answer_nor_one_that_returns() {
     (0..20).for_each(|author| _ = cluster.publish_entry(author, Background));
     cluster.is_blocked = |_, _| false;
     cluster.run_until(10, Cluster::is_converged);
-    assert_eq!(cluster.traffic.relay_dial_count, 0);
+    assert_eq!(cluster.traffic.submission_dial_count, 0);
 }
 
 #[test]

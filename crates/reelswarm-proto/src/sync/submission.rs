@@ -24,7 +24,7 @@ const MAX_SEARCH_ROUNDS: u32 = 4;
 /// Devices whose dials are raced in one round. A background entry gets at most one.
 const MEMBERSHIP_SEARCH_WIDTH: usize = 2;
 const URGENT_SEARCH_WIDTH: usize = 5;
-/// The sequence number of a `Relay` without entries.
+/// The sequence number of a `Submit` without entries.
 const SEARCH_SEQUENCE: u32 = 0;
 
 #[derive(Default)]
@@ -43,14 +43,14 @@ struct SiteQueue {
 }
 
 #[derive(Default)]
-pub(super) struct Relay {
+pub(super) struct Submitter {
     queues: BTreeMap<SiteId, SiteQueue>,
     /// The newest undelivered entries for each unreachable site, as many as fit in one message.
     suspended_ids: BTreeMap<SiteId, Vec<EntryId>>,
     last_sequence: u32,
 }
 
-impl Relay {
+impl Submitter {
     pub fn is_idle(&self) -> bool {
         self.queues.is_empty()
     }
@@ -108,7 +108,7 @@ impl Relay {
                 self.last_sequence = self.last_sequence.wrapping_add(1).max(SEARCH_SEQUENCE + 1);
                 queue.unacknowledged = Some((self.last_sequence, entry_count));
                 queue.deadline = Some(now + peers.adapt_timeout(ACKNOWLEDGEMENT_TIMEOUT) * (1 << queue.search_round));
-                outbox.send_message(peer, SyncMessage::Relay { sequence: self.last_sequence, entries });
+                outbox.send_message(peer, SyncMessage::Submit { sequence: self.last_sequence, entries });
                 return true;
             }
             if queue.search_width == 0 || queue.search_round == MAX_SEARCH_ROUNDS {
@@ -121,7 +121,7 @@ impl Relay {
                 return false;
             }
             for peer in peers.sample_devices(Some(site), queue.search_width, |_| true) {
-                outbox.send_message(peer, SyncMessage::Relay { sequence: SEARCH_SEQUENCE, entries: Vec::new() });
+                outbox.send_message(peer, SyncMessage::Submit { sequence: SEARCH_SEQUENCE, entries: Vec::new() });
             }
             queue.deadline = Some(now + peers.adapt_timeout(SEARCH_TIMEOUT) * (1 << queue.search_round));
             queue.is_searching = true;
