@@ -111,7 +111,7 @@ impl Admission {
 
 /// Inserts the entries of `proof` that make `device_id` current again, or none. The sender may be a removed device, so
 /// they are first folded apart from the log, with what the log knows of their authors.
-pub(crate) async fn accept_reinstatement(
+pub(super) async fn accept_reinstatement(
     replica: &ReplicaHandle,
     device_id: DeviceId,
     proof: EntryList,

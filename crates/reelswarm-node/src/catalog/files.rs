@@ -146,7 +146,7 @@ impl Catalog {
         Ok(self.match_file(selector)?)
     }
 
-    pub(crate) fn match_file(&self, selector: &str) -> Result<FileId, ResolveError> {
+    pub(super) fn match_file(&self, selector: &str) -> Result<FileId, ResolveError> {
         if let Ok(file_id) = selector.parse() {
             return Ok(file_id);
         }

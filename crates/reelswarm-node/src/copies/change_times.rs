@@ -84,7 +84,7 @@ impl ChangeTimes {
     }
 }
 
-pub(crate) async fn run_change_time_writes(copies: Copies) {
+pub(super) async fn run_change_time_writes(copies: Copies) {
     loop {
         sleep(WRITE_INTERVAL).await;
         let local_records = copies.state.verified_change_times.lock().take_changes();

@@ -33,7 +33,7 @@ pub(crate) enum CopyCondition {
 }
 
 impl Copies {
-    pub(crate) async fn check_copy_content(&self, file_id: FileId) -> Event {
+    pub(super) async fn check_copy_content(&self, file_id: FileId) -> Event {
         // Read first, so that a write during the verification causes another one.
         let change_time = self.read_change_time(file_id).await;
         let result = verify_copy(self.store(), file_id, VerificationPurpose::Receipt).await;
@@ -47,7 +47,7 @@ impl Copies {
         Event::CopyVerified(file_id)
     }
 
-    pub(crate) async fn check_copy_presence(&self, file_id: FileId) -> Event {
+    pub(super) async fn check_copy_presence(&self, file_id: FileId) -> Event {
         let (change_time, store) = (self.read_change_time(file_id).await, self.store().clone());
         // The page cache can answer everything else, and the monitor does not read an idle drive.
         let result = run_blocking(move || change_time.map_or(Ok(()), |_| store.check_drive(file_id))).await;
@@ -83,7 +83,7 @@ impl Copies {
 
 /// Reads the whole copy, so that the store marks all of its corrupt pieces as absent and one repair replaces them.
 /// The rate limit ends at the first damage, since the repair waits for the result.
-pub(crate) async fn verify_copy(
+pub(super) async fn verify_copy(
     store: &Arc<PieceStore>,
     file_id: FileId,
     purpose: VerificationPurpose,

@@ -18,7 +18,7 @@ use crate::catalog::Catalog;
 use crate::replica::ReplicaHandle;
 
 /// With one check, well below the minute within which a changed output is withdrawn.
-pub(crate) const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+pub(super) const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// Separates the checks that failed uploads request.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds one check to about a second of `stat` calls. The oldest outputs beyond it are no longer seeded.
@@ -119,7 +119,7 @@ impl Outputs {
 }
 
 /// Each volume has its own thread, so one that hangs delays no other. It counts as unplugged until it answers.
-pub(crate) async fn run_output_checks(outputs: Outputs, interval: Duration) {
+pub(super) async fn run_output_checks(outputs: Outputs, interval: Duration) {
     let outputs_to_migrate = outputs.clone();
     let _ = spawn_blocking(move || outputs_to_migrate.seal_output_attributes()).await;
     let mut checks = BTreeMap::<PathBuf, (JoinHandle<()>, tokio::time::Instant)>::new();

@@ -154,7 +154,7 @@ impl Copies {
         self.replica.report_event(Event::CopyDamaged(file_id));
     }
 
-    pub(crate) fn set_store_hung(&self, is_hung: bool) {
+    pub(super) fn set_store_hung(&self, is_hung: bool) {
         self.state.is_store_hung.send_replace(is_hung);
         *self.state.store_error.lock() = is_hung.then(|| HUNG_STORE_MESSAGE.to_owned());
     }

@@ -112,7 +112,7 @@ fn get_usage(probe: &Probe, is_storage: bool) -> Option<Usage> {
 }
 
 /// `probes` has only current devices.
-pub(crate) async fn compute_capacity(replica: &ReplicaHandle, probes: &ProbeTable) -> Capacity {
+pub(super) async fn compute_capacity(replica: &ReplicaHandle, probes: &ProbeTable) -> Capacity {
     let (mut capacity, mut usages) = (Capacity::default(), HashMap::new());
     let mut has_unknown_room = false;
     let device_ids: Vec<_> = replica.read_log(|log| log.iter_current_device_ids().collect());

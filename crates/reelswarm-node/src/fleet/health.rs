@@ -42,7 +42,7 @@ pub(crate) async fn check_store(copies: &Copies) -> Result<(), NodeError> {
 }
 
 /// Returns `None` unless `device_id` answers in a wire version that can have a link.
-pub(crate) async fn query_health(fleet: &Fleet, device_id: DeviceId) -> Option<HealthReport> {
+pub(super) async fn query_health(fleet: &Fleet, device_id: DeviceId) -> Option<HealthReport> {
     if device_id == fleet.0.replica.device_id() {
         return Some(report_health(fleet, device_id).await);
     }

@@ -11,7 +11,7 @@ use super::health::query_health;
 use crate::rpc::StorageReport;
 
 /// A device without the storage role is asked again after this time.
-pub(crate) const PROBE_LIFETIME: Duration = Duration::from_secs(60);
+pub(super) const PROBE_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -32,7 +32,7 @@ pub(crate) struct Probe {
 pub(crate) type ProbeTable = HashMap<DeviceId, Probe>;
 
 /// Returns once each of `device_ids` has answered or timed out.
-pub(crate) async fn probe_devices(fleet: &Fleet, device_ids: Vec<DeviceId>) {
+pub(super) async fn probe_devices(fleet: &Fleet, device_ids: Vec<DeviceId>) {
     {
         let (mut probes, start_time) = (fleet.0.probes.lock(), Instant::now());
         for &device_id in &device_ids {

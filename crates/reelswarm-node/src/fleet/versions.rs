@@ -18,12 +18,12 @@ pub struct OutdatedDevice {
 }
 
 /// Returns `None` if `device_id` has neither connected nor answered.
-pub(crate) fn get_wire_version(transport: &Transport, own_id: DeviceId, device_id: DeviceId) -> Option<u16> {
+pub(super) fn get_wire_version(transport: &Transport, own_id: DeviceId, device_id: DeviceId) -> Option<u16> {
     if device_id == own_id { Some(WIRE_VERSION) } else { transport.get_peer_version(device_id) }
 }
 
 /// Sorted by member.
-pub(crate) fn list_unknown_devices(log: &Log, transport: &Transport, own_id: DeviceId) -> Vec<NamedDevice> {
+pub(super) fn list_unknown_devices(log: &Log, transport: &Transport, own_id: DeviceId) -> Vec<NamedDevice> {
     let device_ids = log.iter_current_device_ids().filter(|&id| get_wire_version(transport, own_id, id).is_none());
     let mut devices = Vec::from_iter(device_ids.map(|device_id| NamedDevice::new(log, device_id)));
     devices.sort();

@@ -125,7 +125,7 @@ impl CacheReview {
         Self { replica: rpc.replica().clone(), rpc, copies, outputs, state: Arc::default() }
     }
 
-    pub(crate) fn declined_offers(&self) -> &DeclinedOffers {
+    pub(super) fn declined_offers(&self) -> &DeclinedOffers {
         &self.state.declined_offers
     }
 

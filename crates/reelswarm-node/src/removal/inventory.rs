@@ -147,7 +147,7 @@ impl Inventories {
     }
 
     /// Returns `None` if `device_id` does not answer, or runs an earlier build. A removed device learns of its removal.
-    pub(crate) async fn query_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
+    pub(super) async fn query_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
         let mut removal_proof = EntryList::from_iter(self.replica.read_log(|log| log.list_removal_proof(device_id)));
         if !removal_proof.fits_guest_request() {
             // A removed device also receives its removal in the reply to its own request.
@@ -163,11 +163,11 @@ impl Inventories {
         Some(inventory)
     }
 
-    pub(crate) fn has_final_inventory(&self, device_id: DeviceId) -> bool {
+    pub(super) fn has_final_inventory(&self, device_id: DeviceId) -> bool {
         self.state.final_inventories.lock().get(&device_id).is_some_and(|other| other.is_complete && other.is_final)
     }
 
-    pub(crate) fn get_final_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
+    pub(super) fn get_final_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
         self.has_final_inventory(device_id).then(|| self.state.final_inventories.lock().get(&device_id).cloned())?
     }
 
@@ -192,7 +192,7 @@ impl Inventories {
     }
 
     /// For a removed device. The admins cannot ask it once the log has dropped its addresses, or through a firewall.
-    pub(crate) async fn run_inventory_reports(&self) {
+    pub(super) async fn run_inventory_reports(&self) {
         let mut interval = MIN_REPORT_INTERVAL;
         loop {
             self.rpc.query_devices(self.replica.list_admin_devices(), |admin_id| self.report_inventory(admin_id)).await;

@@ -59,7 +59,7 @@ impl ChangeSelector<'_> {
     }
 
     /// Also returns a warning for each retraction that stays, although it may be within `max_age`.
-    pub(crate) async fn select_changes(
+    pub(super) async fn select_changes(
         self,
         removals: &Removals,
         author_ids: &BTreeSet<DeviceId>,
@@ -185,7 +185,7 @@ fn correct_reissue_times(log: &Log, arrivals: &mut Arrivals, min_time: u64) -> B
 }
 
 /// Returns the finalizable retractions that this device received more than `grace_period` ago.
-pub(crate) async fn list_expired_retractions(
+pub(super) async fn list_expired_retractions(
     removals: &Removals,
     grace_period: Duration,
 ) -> Result<BTreeSet<FileChange>, NodeError> {
@@ -232,7 +232,7 @@ fn check_release_support(rpc: &RpcClient, changes: &[KeptChange]) -> Result<(), 
 /// Runs `command`, which undoes `changes`, and returns a warning for each file that does not come back.
 ///
 /// No removal could name a `Share` that its retraction had compacted, so this names it once a holder has republished it.
-pub(crate) async fn run_undoing_command(
+pub(super) async fn run_undoing_command(
     rpc: &RpcClient,
     command: Command,
     changes: &[KeptChange],

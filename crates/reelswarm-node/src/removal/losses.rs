@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Log};
+use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 
 use super::Removals;
@@ -18,7 +19,7 @@ pub struct LostFile {
 }
 
 /// Returns the live files whose holders, or whose key holders, are all among `removed_ids`.
-pub(crate) async fn list_lost_files(replica: &ReplicaHandle, removed_ids: &BTreeSet<DeviceId>) -> Vec<LostFile> {
+pub(super) async fn list_lost_files(replica: &ReplicaHandle, removed_ids: &BTreeSet<DeviceId>) -> Vec<LostFile> {
     let are_all_removed = |device_ids: BTreeSet<DeviceId>| !device_ids.is_empty() && device_ids.is_subset(removed_ids);
     let survey = KeySurvey::for_states(replica, |state| state == FileState::Live).await;
     let mut files = Vec::new();
@@ -62,16 +63,13 @@ pub(crate) async fn list_unanswered_files(
     }
     let add_live_file = |log: &Log, id| live_ids.extend((log.get_file_state(id) == FileState::Live).then_some(id));
     replica.visit_with_log(&Vec::from_iter(held_ids), add_live_file).await;
-    let describe_file = |log: &Log, file_id| {
+    let describe_file = |replica: &Replica, file_id| {
+        let log = replica.log();
         let holder_ids = log.list_holders(file_id).into_iter().map(|(id, _)| id).filter(|id| !device_ids.contains(id));
         let holders = holder_ids.filter_map(|id| Some(log.get_device(id)?.member_name.to_owned())).collect();
-        files.extend(log.get_file(file_id).map(|file| UnansweredFile {
-            file_id,
-            name: file.description.name,
-            holders,
-        }));
+        files.extend(find_file(replica, file_id).map(|file| UnansweredFile { file_id, name: file.name, holders }));
     };
-    replica.visit_with_log(&copies.survey_copies(live_ids, device_ids, 1).await.unconfirmed_ids, describe_file).await;
+    replica.visit_items(&copies.survey_copies(live_ids, device_ids, 1).await.unconfirmed_ids, describe_file).await;
     files.sort_by(|left, right| left.name.cmp(&right.name));
     files
 }

@@ -72,7 +72,7 @@ pub struct AdmittedDevice {
 
 impl TargetSelector<'_> {
     /// Selects among the devices that pass `is_candidate`.
-    pub(crate) fn select_target(
+    pub(super) fn select_target(
         self,
         log: &Log,
         kind: &CandidateKind,
@@ -253,7 +253,7 @@ impl RemovalPlan {
 }
 
 /// Returns the devices that a removal of `target` includes by default.
-pub(crate) fn list_included_devices(log: &Log, target: RemovalTarget) -> BTreeSet<DeviceId> {
+pub(super) fn list_included_devices(log: &Log, target: RemovalTarget) -> BTreeSet<DeviceId> {
     let mut device_ids = log.list_covered_devices(target);
     if let RemovalTarget::Device(device_id) = target {
         device_ids.extend(list_admitted_siblings(log, device_id, &[]));

@@ -266,7 +266,7 @@ fn select_subjects<T: Copy>(
     selectors.iter().map(select).collect()
 }
 
-pub(crate) fn summarize_changes(replica: &ReplicaHandle, changes: &[KeptChange]) -> Vec<EffectSummary> {
+pub(super) fn summarize_changes(replica: &ReplicaHandle, changes: &[KeptChange]) -> Vec<EffectSummary> {
     replica.read_log(|log| {
         let summarize_change = |KeptChange { change, name, .. }: &KeptChange| {
             let (kind, effect) = if change.is_retraction {

@@ -7,7 +7,7 @@ use tokio::sync::broadcast;
 use super::ReplicaHandle;
 
 /// A receiver that falls further behind gets an error, and scans the index instead.
-pub(crate) const INDEX_EVENT_CAPACITY: usize = 1024;
+pub(super) const INDEX_EVENT_CAPACITY: usize = 1024;
 
 /// A change that may affect which files are fetchable.
 #[derive(Clone, Copy, Debug)]

@@ -16,7 +16,7 @@ use crate::rpc::{RpcClient, WitnessQuery, WitnessedRetraction};
 use crate::wall_clock::get_unix_seconds;
 
 /// Each reads its whole audit record.
-pub(crate) const MAX_WITNESS_COUNT: usize = 8;
+pub(super) const MAX_WITNESS_COUNT: usize = 8;
 /// These fit into one guest request and one reply. The caller warns about the files that stay unidentified.
 const MAX_QUERIED_RANGE_COUNT: usize = 8192;
 const MAX_WITNESSED_RETRACTION_COUNT: usize = 3000;
@@ -45,7 +45,7 @@ pub(crate) async fn read_arrivals(
 }
 
 /// Returns the latest retractions by `author` of its files in `ranges`, if this device has recorded the share too.
-pub(crate) async fn list_witnessed_retractions(
+pub(super) async fn list_witnessed_retractions(
     audit_log: &Arc<AuditLog>,
     author: DeviceId,
     ranges: &ShareRanges,

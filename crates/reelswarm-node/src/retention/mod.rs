@@ -16,6 +16,7 @@ mod replication;
 mod search;
 mod server;
 mod views;
+mod witness_answers;
 mod witnesses;
 
 use std::time::Duration;

@@ -20,7 +20,7 @@ use crate::rpc::WitnessQuery;
 const MAX_QUERIED_REFERENCE_COUNT: usize = 20_000;
 
 /// Returns the files among `file_refs` of which this device has a copy, or a record of a recent retraction.
-pub(crate) async fn list_known_files(witnesses: &Witnesses, file_refs: &BTreeSet<FileRef>) -> Vec<FileId> {
+pub(super) async fn list_known_files(witnesses: &Witnesses, file_refs: &BTreeSet<FileRef>) -> Vec<FileId> {
     // If the audit record is unreadable, other devices can still answer.
     let mut file_ids = witnesses.list_recent_retractions().await.unwrap_or_default();
     let copies = witnesses.replica.read_replica(|replica| replica.list_local_copies());

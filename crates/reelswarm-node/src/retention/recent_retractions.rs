@@ -21,14 +21,14 @@ pub(crate) struct RetractionCache {
 
 /// Whether the grace period of a retraction that arrived `age_seconds` ago has ended within the last `contact_age`. A pin
 /// that was still announced after that end has a later one of its own.
-pub(crate) fn has_expired_since_contact(age_seconds: u64, grace_period: Duration, contact_age: Duration) -> bool {
+pub(super) fn has_expired_since_contact(age_seconds: u64, grace_period: Duration, contact_age: Duration) -> bool {
     let seconds_since_expiry = age_seconds.checked_sub(grace_period.as_secs());
     seconds_since_expiry.is_some_and(|seconds| seconds <= contact_age.as_secs().saturating_add(1))
 }
 
 impl Witnesses {
     /// Returns the seconds since the latest retraction of each of `file_refs` arrived, if the audit record has one.
-    pub(crate) async fn read_retraction_ages(
+    pub(super) async fn read_retraction_ages(
         &self,
         file_refs: &BTreeSet<FileRef>,
     ) -> Result<BTreeMap<FileId, u64>, NodeError> {

@@ -155,7 +155,7 @@ async fn upload_copy(
 }
 
 /// Answers a [`RetentionRequest::Pin`].
-pub(crate) async fn receive_copy(
+pub(super) async fn receive_copy(
     retention: &Retention,
     mut stream: UploadStream,
     holders: Vec<DeviceId>,

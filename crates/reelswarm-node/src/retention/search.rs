@@ -18,7 +18,7 @@ use crate::rpc::{RetentionRequest, RpcClient};
 use crate::transfer::Recovery;
 
 /// For one device's whole answer, which has tens of thousands of files on a storage device. The part that has arrived counts.
-pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const RECOVERABLE_FILES: CandidateKind =
     CandidateKind { noun: "recoverable file", list_command: "recover", error_kind: ErrorKind::UnknownFile };
 
@@ -214,7 +214,7 @@ fn list_local_findings(replica: &ReplicaHandle, selector: Option<&str>) -> Vec<F
     findings.collect()
 }
 
-pub(crate) async fn ask_holder(
+pub(super) async fn ask_holder(
     rpc: &RpcClient,
     holder: DeviceId,
     selector: Option<String>,

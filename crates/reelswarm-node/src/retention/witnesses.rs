@@ -10,13 +10,10 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 use tokio::time::timeout;
 
-use super::arrival_times::list_witnessed_retractions;
-use super::pinned_files::list_known_files;
 use super::recent_retractions::RetractionCache;
 use crate::audit::AuditLog;
-use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
-use crate::rpc::{QueryWitness, RpcClient, RpcRouter, WitnessAnswer, WitnessQuery};
+use crate::rpc::{QueryWitness, RpcClient, WitnessAnswer, WitnessQuery};
 
 /// For all devices of one survey together.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,31 +31,11 @@ impl Witnesses {
     pub(crate) fn new(rpc: RpcClient, audit_log: Arc<AuditLog>) -> Self {
         Self { replica: rpc.replica().clone(), rpc, audit_log, retractions: Arc::default() }
     }
-
-    pub(crate) fn add_handlers(&self, router: &mut RpcRouter) {
-        router.add_handler(self, async |witnesses, _, QueryWitness(query)| answer_query(&witnesses, query).await);
-    }
-}
-
-async fn answer_query(witnesses: &Witnesses, query: WitnessQuery) -> Result<WitnessAnswer, NodeError> {
-    let mut answer = WitnessAnswer::default();
-    match query {
-        WitnessQuery::Files(file_refs) => answer.file_ids = list_known_files(witnesses, &file_refs).await,
-        WitnessQuery::Retractions { device_id, ranges } => {
-            answer.retractions = list_witnessed_retractions(&witnesses.audit_log, device_id, &ranges).await?
-        }
-        WitnessQuery::RetractionAges(file_refs) => {
-            let ages = witnesses.read_retraction_ages(&file_refs).await?;
-            answer.retraction_ages.0 = Some((witnesses.replica.read_replica(|replica| replica.grace_period()), ages));
-        }
-        WitnessQuery::Reserved2 | WitnessQuery::Reserved3 => {}
-    }
-    Ok(answer)
 }
 
 /// Asks at most `max_request_count` of the other `device_ids`, the reachable and the storage devices first. A device of an
 /// earlier release counts as silent.
-pub(crate) async fn ask_witnesses(
+pub(super) async fn ask_witnesses(
     rpc: &RpcClient,
     mut device_ids: BTreeSet<DeviceId>,
     max_request_count: usize,

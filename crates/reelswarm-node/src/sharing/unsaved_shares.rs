@@ -161,7 +161,7 @@ impl Shares {
     }
 
     /// Must precede the `Abandon` entry of `file_id`.
-    pub(crate) async fn record_failed_share(&self, file_id: FileId) -> Result<(), NodeError> {
+    pub(super) async fn record_failed_share(&self, file_id: FileId) -> Result<(), NodeError> {
         let mut batch = DatabaseBatch::default();
         self.replica.read_replica(|replica| {
             self.state.failed_shares.lock().insert_offer(replica, file_id, &mut batch);

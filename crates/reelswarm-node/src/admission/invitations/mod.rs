@@ -163,7 +163,7 @@ impl Admission {
     }
 
     /// A device that is already admitted needs no token, so it can repeat its join after the token has expired.
-    pub(crate) async fn admit_joiner(&self, secret: &TokenSecret, request: JoinRequest) -> Result<(), NodeError> {
+    pub(super) async fn admit_joiner(&self, secret: &TokenSecret, request: JoinRequest) -> Result<(), NodeError> {
         let (joiner, now) = (request.device_id, get_unix_seconds());
         if self.replica.read_log(|log| log.is_current(joiner)) {
             return Ok(());
@@ -261,7 +261,7 @@ impl Admission {
     }
 
     /// Answers [`FindRedeemer`].
-    pub(crate) fn find_redeemer_chain(&self, peer: DeviceId, token_id: TokenId) -> Result<EntryList, NodeError> {
+    pub(super) fn find_redeemer_chain(&self, peer: DeviceId, token_id: TokenId) -> Result<EntryList, NodeError> {
         self.replica.read_log(|log| {
             if !log.is_current(peer) {
                 return Err(AuthorError::NotCurrent.into());

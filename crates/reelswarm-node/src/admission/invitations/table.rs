@@ -55,7 +55,7 @@ impl InvitationTable {
     }
 
     /// Returns the spent token that `record` replaces in a full table.
-    pub(crate) fn add_token(
+    pub(super) fn add_token(
         &mut self,
         token_id: TokenId,
         record: InvitationRecord,
@@ -78,11 +78,11 @@ impl InvitationTable {
         Ok(replaced_id)
     }
 
-    pub(crate) fn list_token_ids(&self) -> Vec<TokenId> {
+    pub(super) fn list_token_ids(&self) -> Vec<TokenId> {
         self.0.keys().copied().collect()
     }
 
-    pub(crate) fn remove_token(&mut self, token_id: TokenId) -> DatabaseBatch {
+    pub(super) fn remove_token(&mut self, token_id: TokenId) -> DatabaseBatch {
         self.0.remove(&token_id);
         self.build_batch([token_id])
     }
@@ -97,7 +97,7 @@ impl InvitationTable {
     }
 
     /// `marker_time` is the present ctime of the token's marker.
-    pub(crate) fn check_token(
+    pub(super) fn check_token(
         &mut self,
         token_id: TokenId,
         joiner: DeviceId,
@@ -141,7 +141,7 @@ fn decode_records<R: Record>(local_records: &[LocalRecord], prefix: &[u8]) -> Re
     local_records.iter().filter_map(decode_record).collect()
 }
 
-pub(crate) fn refuse_token(reason: &str) -> NodeError {
+pub(super) fn refuse_token(reason: &str) -> NodeError {
     NodeError::new(ErrorKind::NotPermitted, format!("the token {reason}; ask for a new invitation"))
 }
 

@@ -70,7 +70,7 @@ impl Copies {
     }
 }
 
-pub(crate) async fn run_startup_verification(copies: Copies) {
+pub(super) async fn run_startup_verification(copies: Copies) {
     // The other holders replace a pin that is not announced, so these copies cannot wait.
     let file_ids = copies.replica.read_replica(|replica| replica.list_possibly_torn_copies());
     for file_id in file_ids {
@@ -108,7 +108,7 @@ async fn wait_for_store(copies: &Copies) {
     }
 }
 
-pub(crate) async fn run_background_scrub(copies: Copies, config: Config, mut progress: ScrubProgress) {
+pub(super) async fn run_background_scrub(copies: Copies, config: Config, mut progress: ScrubProgress) {
     loop {
         let last_file_id = match progress {
             ScrubProgress::Running { last_file_id } => last_file_id,

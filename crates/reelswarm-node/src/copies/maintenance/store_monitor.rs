@@ -21,7 +21,7 @@ const TIMEOUT_STEP_COUNT: u32 = 20;
 
 /// Probes the store after each `interval`, on at most one thread. A probe reads a block of another copy, unless the drive is
 /// idle and has answered within `max_idle_duration`.
-pub(crate) async fn run_store_monitor(
+pub(super) async fn run_store_monitor(
     copies: Copies,
     interval: Duration,
     max_idle_duration: Duration,
@@ -39,7 +39,7 @@ pub(crate) async fn run_store_monitor(
 
 /// Returns for how long an idle drive stays unread. Its copies are then still withdrawn by the time at which the other
 /// holders would replace those of a machine that is switched off.
-pub(crate) fn compute_max_idle_duration(config: &Config, max_outage_duration: Duration) -> Duration {
+pub(super) fn compute_max_idle_duration(config: &Config, max_outage_duration: Duration) -> Duration {
     let absence_delay = match config.storage_role {
         StorageRole::Storage => max_outage_duration,
         _ => compute_normally_on_delay(config.repair_delay),

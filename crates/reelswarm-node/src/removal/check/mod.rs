@@ -33,7 +33,7 @@ type CheckResult = Result<BTreeSet<DeviceId>, String>;
 impl Removals {
     /// Fails unless, for each file that `removed_ids` hold or can read, another device confirms a copy and another
     /// holder of its key answers. Takes about two minutes at most, if 2,000 devices sleep.
-    pub(crate) async fn check_removal(
+    pub(super) async fn check_removal(
         &self,
         targets: &[RemovalTarget],
         removed_ids: &BTreeSet<DeviceId>,
