@@ -200,10 +200,9 @@ impl Coordinator {
 
     fn learn_zones(&mut self, context: &mut Context<'_>) {
         let members = self.roles.members().iter().filter(|(_, member)| member.profile != Profile::UNKNOWN);
-        let fetchers = members.map(|(device, member)| (*device, member.profile.zone));
-        let nodes = self.roster.iter().flat_map(RelayRoster::iterate_zones).chain(fetchers).collect();
-        let round =
-            self.learner.run_round(&nodes, |device| !self.fetchers.contains_key(&device), context.rng, context.now);
+        let fetchers = members.map(|(device, member)| (*device, member.profile));
+        let nodes = self.roster.iter().flat_map(RelayRoster::iterate_profiles).chain(fetchers).collect();
+        let round = self.learner.run_round(&nodes, context.rng, context.now);
         round.moves.iter().for_each(|(device, zone)| self.roles.set_zone(*device, *zone));
         self.assign_importers();
         // Each fetcher is listed, so that it learns of a change in its zone's congestion.
@@ -282,8 +281,7 @@ impl Coordinator {
     ) {
         let (duties, fetcher_count) = (self.roles.get_duties(device), self.fetcher_count());
         let Some(fetcher) = self.fetchers.get_mut(&device) else { return };
-        let (stripes, mut importers) =
-            (duties.site_stripes, self.roles.list_zone_partners(device, duties.zone_stripes));
+        let (stripes, mut importers) = (duties.site_stripes, self.roles.list_suppliers(device, duties.zone_stripes));
         importers.extend(
             self.remote_tables
                 .values()

@@ -98,6 +98,10 @@ impl Exchange {
                 let route = peer.get_route(self.is_source);
                 let is_full = if peer.is_in_other_zone {
                     self.is_zone_window_full(mesh_size)
+                } else if peer.is_mesh() && peer.rate_order.is_gt() {
+                    // Whatever faster neighbours can spare relieves the slower ones, whose links may be one medium.
+                    let faster_peers = self.peers.iter().filter(|peer| peer.is_mesh() && peer.rate_order.is_gt());
+                    faster_peers.map(|peer| peer.claims.len()).sum::<usize>() >= mesh_size
                 } else {
                     peer.is_mesh() && claim_counts[Route::Mesh as usize] >= mesh_size
                 };

@@ -450,8 +450,11 @@ impl Exchange {
         for peer in &mut self.peers {
             let is_peer_holder = peer.is_holder(piece_count);
             let (own_stripes, peer_stripes) = (peer.sent_interest.stripes.0, peer.interest.stripes.0);
-            let needed_stripes =
-                if is_holder || is_peer_holder { own_stripes | peer_stripes } else { own_stripes & peer_stripes };
+            let needed_stripes = if is_holder || is_peer_holder || peer.is_in_other_zone {
+                own_stripes | peer_stripes
+            } else {
+                own_stripes & peer_stripes
+            };
             if needed_stripes != 0 || !peer.is_open {
                 peer.last_needed_time = now;
             }

@@ -20,7 +20,7 @@ const MIN_OUTSIDE_PATH_COUNT: usize = 3;
 /// A node without a cluster could have this quantile of its paths on all of them.
 const BASELINE_QUANTILE: f32 = 0.2;
 const SEVERE_CONTRAST: f32 = 3.0;
-const MAX_REQUIRED_WEIGHT: f32 = 4.0;
+const MAX_REQUIRED_WEIGHT: f32 = 2.0;
 const MAX_PASS_COUNT: usize = 12;
 
 #[derive(Clone, Copy)]
@@ -249,8 +249,7 @@ fn detect_bottlenecks(labels: &[usize], paths: &[Path]) -> Vec<bool> {
     let median_latency = find_quantile(&mut Vec::from_iter(paths.iter().map(|path| path.latency)), 0.5);
     let has_bottleneck = |(cluster, excesses): (&Cluster, [Vec<f32>; 2])| {
         // Two slow machines may have had one quiet moment, but only idle links are faster than the site's median.
-        cluster.inside.get_value()
-            < median_latency.map(|latency| latency + NOISE / 2.0 - cluster.inside.compute_error())
+        cluster.inside.get_value() < median_latency.map(|latency| latency + NOISE - cluster.inside.compute_error())
             && excesses.into_iter().filter(|excesses| excesses.len() >= MIN_OUTSIDE_PATH_COUNT).any(|mut excesses| {
                 // The inside paths were selected for being fast, so their error counts twice.
                 let error = 2.0 * cluster.inside.compute_error() + NOISE / (excesses.len() as f32).sqrt();

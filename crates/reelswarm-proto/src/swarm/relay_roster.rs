@@ -60,8 +60,10 @@ impl RelayRoster {
         self.relays.remove(&device);
     }
 
-    pub fn iterate_zones(&self) -> impl Iterator<Item = (DeviceId, ZoneId)> {
-        self.relays.iter().filter_map(|(device, relay)| Some((*device, relay.zone?)))
+    pub fn iterate_profiles(&self) -> impl Iterator<Item = (DeviceId, Profile)> {
+        self.relays.iter().filter_map(|(device, relay)| {
+            Some((*device, Profile { zone: relay.zone?, is_relay: true, ..Profile::UNKNOWN }))
+        })
     }
 
     /// Returns whether `device` is a relay.

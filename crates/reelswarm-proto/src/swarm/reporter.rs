@@ -11,12 +11,12 @@ use super::zone_learner::MAX_SAMPLE_COUNT;
 
 /// The least time between two reports: of a much higher rate, which may move the stripes, and of anything else.
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
-const NEWS_INTERVAL: Duration = Duration::from_secs(1);
+const NEWS_INTERVAL: Duration = Duration::from_millis(500);
 /// Latencies are reported once they cover this many pieces, or this time.
 const MIN_PIECE_COUNT: u32 = 8;
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(3);
 /// This many reports of latencies follow each other at once: at the start, in a new zone, and after a new path.
-const EAGER_REPORT_COUNT: u32 = 3;
+const EAGER_REPORT_COUNT: u32 = 4;
 
 pub struct Reporter {
     pub monitor: StripeMonitor,

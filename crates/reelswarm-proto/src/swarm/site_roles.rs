@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -14,17 +15,17 @@ use reelswarm_crypto::DeviceId;
 use super::import_fitness::MIN_IMPORT_WEIGHT;
 use super::message::MAX_IMPORT_WEIGHT;
 use super::piece_set::{STRIPE_COUNT, Stripes};
-use super::profile::{Profile, RateLevel, ZoneId};
+use super::profile::{Profile, RateLevel, ZoneId, get_prefix};
 
 /// A stripe moves only if that divides its importer's stripes per weight by more than this.
 const MIN_REASSIGNMENT_GAIN: f64 = 1.2;
 
 /// A zone with under this part of the members of the largest is likely to have a narrow uplink, such as a desk switch.
-/// It gets few stripes of the site, and passes pieces on to other zones only if the large ones cannot feed them all.
+/// It gets few stripes of the site, and supplies no other zone.
 const SMALL_ZONE_DIVISOR: usize = 2;
 const SMALL_ZONE_WEIGHT: u8 = 20;
-/// An importer feeds this many small zones, which takes half of its uplink.
-const MAX_CHILD_COUNT: usize = 4;
+/// Its importers have one supplier for each stripe, and this many more. One busy sender alone cannot keep a stripe going.
+const SPARE_SUPPLIER_COUNT: usize = 2;
 
 /// A stripe is judged this long after its importer has changed or was penalized, so that the reports are about the present one.
 const TRIAL_DURATION: Duration = Duration::from_secs(5);
@@ -65,10 +66,9 @@ pub struct SiteRoles {
     site_importers: Importers,
     /// Empty while all members are in one zone.
     zone_importers: BTreeMap<ZoneId, Importers>,
-    /// The importers of each stripe in all zones, in the order in which a piece should reach them.
-    stripe_orders: [Vec<DeviceId>; STRIPE_COUNT],
-    /// How many at the start of each order exchange pieces among each other. The others hang below them in a tree.
-    backbone_lens: [usize; STRIPE_COUNT],
+    large_zones: BTreeSet<ZoneId>,
+    /// For each stripe, the importers that supply each other, in the order in which a piece should reach them.
+    backbones: [Vec<DeviceId>; STRIPE_COUNT],
     has_changed: bool,
 }
 
@@ -130,23 +130,40 @@ impl SiteRoles {
         self.iterate_equals(profile).filter(|other| *other != device).sample(rng, count)
     }
 
-    /// Returns the importers of other zones that `device` opens: for each of its stripes, three that precede it. So the
-    /// fast importers are connected without the slow ones, and a piece reaches `n` zones in about `log2(n)` steps.
-    pub fn list_zone_partners(&self, device: DeviceId, stripes: Stripes) -> BTreeSet<DeviceId> {
-        let mut partners = BTreeSet::new();
-        for stripe in stripes.iterate_indexes() {
-            let (order, backbone_len) = (&self.stripe_orders[stripe], self.backbone_lens[stripe]);
-            let indexes = match order.iter().position(|importer| *importer == device) {
-                None | Some(0) => continue,
-                Some(index) if index < backbone_len => [index - 1, index.saturating_sub(2), (index - 1) / 2],
-                Some(index) if index - backbone_len < MAX_CHILD_COUNT * backbone_len => {
-                    [index, index + 1, index].map(|index| index % backbone_len)
+    /// Returns the members of other zones from which `device` gets its stripes.
+    ///
+    /// An importer in the backbone has three that precede it. So the fast importers are connected without the slow ones,
+    /// and a piece reaches `n` zones in about `log2(n)` steps. Any other has a few arbitrary members of the large zones.
+    pub fn list_suppliers(&self, device: DeviceId, stripes: Stripes) -> BTreeSet<DeviceId> {
+        let (mut suppliers, mut extra_count) = (BTreeSet::new(), 0);
+        for backbone in stripes.iterate_indexes().map(|stripe| &self.backbones[stripe]) {
+            match backbone.iter().position(|importer| *importer == device) {
+                None => extra_count += 1,
+                Some(0) => {}
+                Some(index) => {
+                    suppliers.extend([index - 1, index.saturating_sub(2), (index - 1) / 2].map(|index| backbone[index]))
                 }
-                Some(index) => [(index - backbone_len) / MAX_CHILD_COUNT; 3],
-            };
-            partners.extend(indexes.map(|index| order[index]));
+            }
         }
-        partners
+        if extra_count > 0
+            && let Some(importer) = self.members.get(&device)
+        {
+            let is_able = |member: &Member| {
+                member.import_weight > MIN_IMPORT_WEIGHT
+                    && member.profile.zone != importer.profile.zone
+                    && self.large_zones.contains(&member.profile.zone)
+            };
+            let mut candidates =
+                Vec::from_iter(self.members.iter().filter(|(_, member)| is_able(member)).map(|(other, _)| *other));
+            // The order depends only on the pair, so the choice changes little when members come and go.
+            let to_number = |device| u32::from_le_bytes(get_prefix(device));
+            candidates.sort_by_cached_key(|other| mix_bits(to_number(*other), to_number(device)));
+            suppliers.extend(candidates.into_iter().take(extra_count + SPARE_SUPPLIER_COUNT));
+            if suppliers.is_empty() {
+                suppliers.extend(stripes.iterate_indexes().filter_map(|stripe| self.site_importers[stripe]));
+            }
+        }
+        suppliers
     }
 
     /// Lowers the weight of each importer whose stripes all lag at most of its equals.
@@ -214,8 +231,13 @@ impl SiteRoles {
             }
             spread_stripes(importers, members, free_stripes);
         }
+        self.large_zones = zones
+            .iter()
+            .filter(|(_, members)| !is_small_zone(members.len(), max_size))
+            .map(|(zone, _)| *zone)
+            .collect();
         let top_rate = find_top_rate(&self.members);
-        for (stripe, order) in self.stripe_orders.iter_mut().enumerate() {
+        for (stripe, order) in self.backbones.iter_mut().enumerate() {
             *order = self.zone_importers.values().filter_map(|importers| importers[stripe]).collect();
             order.sort_by_cached_key(|device| {
                 let Member { import_weight, profile, .. } = self.members[device];
@@ -225,17 +247,24 @@ impl SiteRoles {
                     !profile.is_slower_than(top_rate),
                     zones[&profile.zone].len().ilog2(),
                     // Each stripe has another order, so every zone exports about one copy.
-                    profile.zone.0.wrapping_mul(2 * stripe as u32 + 1).rotate_right(4 * stripe as u32),
+                    mix_bits(profile.zone.0, stripe as u32),
                 ))
             });
             let is_in_backbone = |device: &DeviceId| {
                 let Member { import_weight, profile, .. } = self.members[device];
                 import_weight > MIN_IMPORT_WEIGHT && !is_small_zone(zones[&profile.zone].len(), max_size)
             };
-            self.backbone_lens[stripe] = order.iter().rposition(is_in_backbone).map_or(order.len(), |index| index + 1);
+            order.truncate(order.iter().rposition(is_in_backbone).map_or(order.len(), |index| index + 1));
         }
         self.site_importers != previous_importers
     }
+}
+
+/// Returns an arbitrary rank, which is the same at each call.
+fn mix_bits(first: u32, second: u32) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (first, second).hash(&mut hasher);
+    hasher.finish()
 }
 
 fn is_small_zone(size: usize, max_size: usize) -> bool {
@@ -331,13 +360,13 @@ mod tests {
         for stripe in 0..STRIPE_COUNT {
             let is_importer = |device: &DeviceId| roles.get_duties(*device).zone_stripes.contains_piece(stripe as u32);
             let importers = Vec::from_iter(roles.members().keys().copied().filter(is_importer));
-            let mut reached = BTreeSet::from([roles.site_importers()[stripe].unwrap()]);
-            for device in importers.iter().cycle().take(importers.len().pow(2)) {
-                if !roles.list_zone_partners(*device, Stripes(1 << stripe)).is_disjoint(&reached) {
-                    reached.insert(*device);
+            let mut zones = BTreeSet::from([roles.get_duties(roles.site_importers()[stripe].unwrap()).zone]);
+            for device in importers.iter().cycle().take(4 * importers.len()) {
+                let suppliers = roles.list_suppliers(*device, Stripes(1 << stripe));
+                if suppliers.iter().any(|supplier| zones.contains(&roles.get_duties(*supplier).zone)) {
+                    zones.insert(roles.get_duties(*device).zone);
                 }
             }
-            let zones = BTreeSet::from_iter(reached.iter().map(|device| roles.get_duties(*device).zone));
             assert_eq!((importers.len(), zones.len()), (25, 25), "stripe={stripe}");
         }
     }

@@ -13,16 +13,16 @@ use reelswarm_crypto::DeviceId;
 
 use super::path_graph::{Clustering, Mean, Path};
 use super::probe_planner::plan_probes;
-use super::profile::{DevicePrefix, PathSample, ZoneId, get_prefix};
+use super::profile::{DevicePrefix, PathSample, Profile, ZoneId, get_prefix};
 
 /// Further samples of one report are ignored.
 pub const MAX_SAMPLE_COUNT: usize = 48;
-/// The work of a round grows with the nodes, so a site of over 1,000 has fewer rounds.
-const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
-const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+/// The work of a round grows with the nodes, so a site of over 250 has fewer rounds.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
+const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 const MIN_REPORT_COUNT: usize = 4;
 /// A path counts until its receiver has sent this many reports without it.
-const MAX_PATH_AGE: u8 = 3;
+const MAX_PATH_AGE: u8 = 5;
 /// A path has its full weight with this many pieces.
 const FULL_WEIGHT_PIECES: f32 = 3.0;
 /// An outlier leaves its zone if its paths inside it are slower than its others by this much.
@@ -30,7 +30,11 @@ const MIN_STRANGER_CONTRAST: f32 = 1.0;
 /// A slow machine looks like one behind a bottleneck. So after this many rounds that move no node, its probes back off.
 const EAGER_ROUND_COUNT: u32 = 2;
 const PROBE_BACKOFF_FACTOR: u32 = 3;
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(64);
+
+/// A zone has settled once most of its nodes have been in it for this long.
+const SETTLING_TIME: Duration = Duration::from_secs(6);
 
 struct PathRecord {
     latency: f32,
@@ -44,6 +48,7 @@ struct NodeRecord {
     paths: BTreeMap<DevicePrefix, PathRecord>,
     probe_round_count: u32,
     next_probe_time: Duration,
+    settling_time: Duration,
 }
 
 pub struct Round {
@@ -91,18 +96,13 @@ impl ZoneLearner {
         now >= self.next_round_time && self.report_count >= MIN_REPORT_COUNT
     }
 
-    /// `nodes` has the present zone of each fetcher and relay.
-    pub fn run_round(
-        &mut self,
-        nodes: &BTreeMap<DeviceId, ZoneId>,
-        is_relay: impl Fn(DeviceId) -> bool,
-        rng: &mut StdRng,
-        now: Duration,
-    ) -> Round {
+    /// `nodes` has the profile of each fetcher and relay, with its present zone.
+    pub fn run_round(&mut self, nodes: &BTreeMap<DeviceId, Profile>, rng: &mut StdRng, now: Duration) -> Round {
         self.next_round_time = now + MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_NODE * nodes.len() as u32);
         self.report_count = 0;
         self.records.retain(|device, _| nodes.contains_key(device));
-        let (devices, zones): (Vec<DeviceId>, Vec<ZoneId>) = nodes.iter().unzip();
+        let (devices, zones): (Vec<DeviceId>, _) =
+            nodes.iter().map(|(device, profile)| (*device, profile.zone)).unzip();
         let clustering = Clustering::new(zones, self.list_paths(&devices));
         let is_progressing = std::mem::take(&mut self.has_new_zones);
         let probes = plan_probes(&clustering, |node| self.start_probe_round(devices[node], is_progressing, now), rng);
@@ -110,16 +110,24 @@ impl ZoneLearner {
         let mut new_zones = name_zones(&clustering, rng);
         let congested_nodes = (0..devices.len()).filter(|node| clustering.has_bottleneck[clustering.labels[*node]]);
         self.congested_zones = congested_nodes.map(|node| new_zones[node]).collect();
+        let is_content = |node: usize| {
+            let record = self.records.get(&devices[node]);
+            !nodes[&devices[node]].is_starved && record.is_none_or(|record| now >= record.settling_time)
+        };
+        keep_settled_zones(&clustering.zones, &mut new_zones, is_content);
         // An idle relay is fast on any path that is only slightly congested, and outside the zones it does no harm.
-        for node in (0..devices.len()).filter(|node| is_relay(devices[*node])) {
+        for node in (0..devices.len()).filter(|node| nodes[&devices[*node]].is_relay) {
             if !clustering.clusters[clustering.labels[node]].is_severely_congested() {
                 new_zones[node] = clustering.zones[node];
             }
         }
         list_strangers(&clustering).into_iter().for_each(|node| new_zones[node] = ZoneId::REST);
-        let moves = Vec::from_iter(devices.into_iter().zip(new_zones).filter(|(device, zone)| nodes[device] != *zone));
+        let moves =
+            Vec::from_iter(devices.into_iter().zip(new_zones).filter(|(device, zone)| nodes[device].zone != *zone));
         // Latencies from before and after a move differ, which would look like a further bottleneck.
-        moves.iter().for_each(|(device, _)| _ = self.records.remove(device));
+        for (device, _) in &moves {
+            self.records.insert(*device, NodeRecord { settling_time: now + SETTLING_TIME, ..NodeRecord::default() });
+        }
         self.has_new_zones = !moves.is_empty();
         Round { moves, probes }
     }
@@ -146,7 +154,7 @@ impl ZoneLearner {
             record.probe_round_count += u32::from(!is_progressing);
             let factor =
                 PROBE_BACKOFF_FACTOR.saturating_pow(record.probe_round_count.saturating_sub(EAGER_ROUND_COUNT));
-            record.next_probe_time = now + MIN_ROUND_INTERVAL.saturating_mul(factor).min(MAX_PROBE_INTERVAL);
+            record.next_probe_time = now + MIN_PROBE_INTERVAL.saturating_mul(factor).min(MAX_PROBE_INTERVAL);
         }
         is_due
     }
@@ -174,6 +182,18 @@ fn name_zones(clustering: &Clustering, rng: &mut StdRng) -> Vec<ZoneId> {
         cluster.nodes.iter().for_each(|node| new_zones[*node] = zone);
     }
     new_zones
+}
+
+/// Undoes the merge of each zone of which most nodes are `is_content`. Two right zones have fast paths between them, and
+/// beside a third that is congested they look like one. Merging them would only bring their congestion back.
+fn keep_settled_zones(zones: &[ZoneId], new_zones: &mut [ZoneId], is_content: impl Fn(usize) -> bool) {
+    let mut votes = BTreeMap::<ZoneId, i32>::new();
+    for (node, zone) in zones.iter().enumerate().filter(|(_, zone)| **zone != ZoneId::REST) {
+        *votes.entry(*zone).or_default() += if new_zones[node] != *zone && is_content(node) { 1 } else { -1 };
+    }
+    for (zone, new_zone) in zones.iter().zip(new_zones).filter(|(zone, _)| votes.get(zone) > Some(&1)) {
+        *new_zone = *zone;
+    }
 }
 
 /// Returns the outliers whose paths to their own zone are slower than their other paths.
@@ -228,12 +248,9 @@ mod tests {
                 }));
                 learner.record_report(to_device(receiver), &samples);
             }
-            let round = learner.run_round(
-                &nodes.iter().map(|(device, node)| (*device, zones[*node])).collect(),
-                |_| false,
-                &mut rng,
-                now,
-            );
+            let create_profile = |node: usize| Profile { zone: zones[node], is_starved: true, ..Profile::UNKNOWN };
+            let profiles = nodes.iter().map(|(device, node)| (*device, create_profile(*node))).collect();
+            let round = learner.run_round(&profiles, &mut rng, now);
             round.moves.into_iter().for_each(|(device, zone)| zones[nodes[&device]] = zone);
             probes = round.probes.into_iter().map(|devices| devices.map(|device| nodes[&device])).collect();
         }
