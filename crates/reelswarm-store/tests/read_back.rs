@@ -456,6 +456,23 @@ fn transfer_continues_after_a_restart_and_reads_its_earlier_pieces_again() {
 }
 
 #[test]
+fn checkpoint_after_the_final_pass_causes_no_second_read() {
+    for proof in [Proof::Monitored, Proof::Portable] {
+        run_with_each_subject(proof, |subject, transfer| {
+            if subject == Subject::Pin {
+                return;
+            }
+            transfer.write_pieces(0..transfer.layout.piece_count()).unwrap();
+            assert_eq!(transfer.verify_copy(), Some(0));
+            // The ctime may be as coarse as the kernel's tick.
+            thread::sleep(Duration::from_millis(20));
+            transfer.copy.checkpoint().unwrap();
+            assert_eq!(transfer.verify_copy(), Some(transfer.layout.size_bytes()));
+        });
+    }
+}
+
+#[test]
 fn change_after_the_final_pass_is_found_by_the_publication() {
     let _lock = TEST_LOCK.lock();
     let transfer = Transfer::new(Subject::File, Proof::Monitored);

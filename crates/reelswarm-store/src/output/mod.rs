@@ -19,8 +19,9 @@ use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use reelswarm_crypto::ShareKind;
 use reelswarm_sys::CacheAdvice;
 use rustix::fs::CWD;
@@ -61,6 +62,8 @@ pub(crate) struct StagedOutput {
     cache_window: Option<Mutex<CacheWindow>>,
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
+    /// Whether the sync of a final pass covers every write. It is set under the lock of `has_sync_failed`.
+    has_final_sync: AtomicBool,
     writer: BulkWriter,
     /// Each byte before a write reaches the drive, as a zero if it is missing.
     lacks_holes: bool,
@@ -153,6 +156,7 @@ impl StagedOutput {
             written_ranges,
             cache_window,
             has_sync_failed,
+            has_final_sync: false.into(),
             writer,
             read_back,
             final_stamp,
@@ -225,11 +229,27 @@ impl StagedOutput {
         self.cache_window.iter().for_each(|window| window.lock().record_write(range.clone()));
         self.written_ranges.lock().insert(range);
         *self.final_stamp.lock() = None;
+        self.has_final_sync.store(false, Ordering::Release);
     }
 
     /// Writes dirty pages to disk, and leaves no descriptor open. Runs concurrently with writes.
     pub(crate) fn sync(&self) -> Result<()> {
-        let mut has_sync_failed = self.has_sync_failed.lock();
+        let has_sync_failed = self.has_sync_failed.lock();
+        // Opening a read-only file for writing changes its ctime and refuses its lease, so it would all be read again.
+        if self.has_final_sync.load(Ordering::Acquire) && !*has_sync_failed {
+            return Ok(());
+        }
+        self.sync_content(has_sync_failed)
+    }
+
+    /// As [`Self::sync`], which then does nothing until the next write.
+    fn sync_for_final_pass(&self) -> Result<()> {
+        let has_sync_failed = self.has_sync_failed.lock();
+        self.has_final_sync.store(true, Ordering::Release);
+        self.sync_content(has_sync_failed)
+    }
+
+    fn sync_content(&self, mut has_sync_failed: MutexGuard<bool>) -> Result<()> {
         if *has_sync_failed {
             return Err(StoreError::EarlierSyncFailed { path: self.path.clone() });
         }
@@ -282,7 +302,7 @@ impl StagedOutput {
                 metadata.apply(&file, &self.path, &mut warnings);
             }
         }
-        self.sync().map(|()| warnings.into_messages())
+        self.sync_for_final_pass().map(|()| warnings.into_messages())
     }
 
     /// Makes the output visible. The caller has verified the digest, and [`Self::finish_verified`] has succeeded.

@@ -55,7 +55,7 @@ impl StagedOutput {
             if let Content::Tree(tree) = &self.content {
                 tree.create_missing_entries()?;
             }
-            self.sync()?;
+            self.sync_for_final_pass()?;
             let stamp = self.check_items()?;
             *self.final_stamp.lock() = Some(stamp);
         }
