@@ -31,6 +31,8 @@ use crate::warnings::Warnings;
 
 /// Covers the oldest and the newest missing pieces, between which the swarm alternates.
 const MAX_OPEN_FILE_COUNT: usize = 32;
+/// The limit on other volumes. It only saves changes of modes, and dozens of fetches have to fit into 256 descriptors.
+const MAX_OPEN_GUARDED_FILE_COUNT: usize = 2;
 
 type OpenFiles = VecDeque<(usize, Arc<File>)>;
 
@@ -39,6 +41,7 @@ pub(super) struct StagedTree {
     /// The files of the latest writes by entry index. `None` unless their holes would be filled when they are closed, or
     /// they are guarded, so that each `open` changes their mode twice.
     open_files: Option<Mutex<OpenFiles>>,
+    max_open_file_count: usize,
     read_back: Arc<ReadBack>,
     size_bytes: u64,
     pub(super) block_usage: BlockUsage,
@@ -79,10 +82,11 @@ impl StagedTree {
     fn new(path: &Path, size_bytes: u64, read_back: Arc<ReadBack>) -> Self {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let root = LazyFile::new(path, move |path| Ok(rustix::fs::open(path, flags, Mode::empty())?.into()));
-        let open_files = (read_back.guard().is_intact() || reelswarm_sys::fills_holes(path)).then(Mutex::default);
+        let fills_holes = reelswarm_sys::fills_holes(path);
         Self {
             root,
-            open_files,
+            open_files: (read_back.guard().is_intact() || fills_holes).then(Mutex::default),
+            max_open_file_count: if fills_holes { MAX_OPEN_FILE_COUNT } else { MAX_OPEN_GUARDED_FILE_COUNT },
             read_back,
             size_bytes,
             block_usage: BlockUsage::default(),
@@ -148,7 +152,7 @@ impl StagedTree {
         // Such a volume is local, and reports its errors to the sync.
         open_files.retain(|(other, _)| *other != entry_index);
         open_files.push_front((entry_index, file));
-        let oldest_file = (open_files.len() > MAX_OPEN_FILE_COUNT).then(|| open_files.pop_back());
+        let oldest_file = (open_files.len() > self.max_open_file_count).then(|| open_files.pop_back());
         drop((open_files, oldest_file));
         Ok(())
     }
