@@ -74,3 +74,22 @@ Three testers who wrote none of these changes read them.
 | The test of a subscription's claimed path | **Weaker** than the finder's script, whose set-up raced: it resumes the job by hand, not by an undo. The tester saw the automatic delivery work |
 
 Two assertions changed with the text of an error, from "no other device answers" to "too few devices answer".
+
+## The changes since `8964bde`
+
+A tester who wrote none of them read each change of an existing assertion, oracle or bound, up to `446778f`. The fault test's checker is unchanged.
+
+| Check | Change | Verdict |
+|---|---|---|
+| The two tests of a removal beside devices of `06accbc` | Expected exit 1 and the names of those devices; now expect exit 0 | **Weaker, and so is the product.** Such a device keeps giving keys to the removed member, and `remove` no longer says so. `doctor` calls a sleeping one `ok`. The changelog has the step, and that release needs the whole group to upgrade together, so only an unfinished upgrade from the first release is exposed. That makes it tolerable, but no test has the promise any more |
+| `run.py` | Repeats an unexpected pass three times instead of once | **Weaker,** for known issues only: a partial fix can stay unnoticed. Justified, because those bugs are races. A failed expectation is still never repeated |
+| `run.py` | An `xfail_` script must pass with a release that it does not name; a script that throttles a drive is skipped without cgroup v1 | Stricter, and the skip concerns only new scripts. A machine with cgroup v2 alone does not check them |
+| `partitioned_admins_keep_one_key_holder`, `admins_that_cannot_reach_each_other_do_not_both_remove_a_holder` | Have another device | Stricter. Each side now has a quorum; otherwise the new quorum check would refuse first, and the rule about admins would go untested. The script would also pass if both removals were refused, but the test requires that one succeeds |
+| `touch_releases_held_directory` | Has a second device | As strict. A restored watch of a single device now pauses, which the tests of `watches resume` cover |
+| The two tests of a revived watch | Continue it with `watches resume` or `watch`, instead of deleting its markers | Stricter. They keep their assertions, and add the pause and the deletion of the markers |
+| `check_rules` of the format tests | For the new fixture, adds the watch again and changes its item | Right. The fixture is a restored directory, which pauses. It does not show that a plain upgrade continues a watch; on real daemons it did, also for an export that arrived during the upgrade |
+| `rolling_upgrade_keeps_files_and_names_the_remaining_devices` | Expects no outdated device if the wire versions are equal | As strict. They differ now, so that branch is unused |
+| The other mixed tests | Run with three releases | Stricter |
+| The year's `is_removal_safe` | Needs the product's `has_removal_quorum` instead of any answer | Right: it models the command, and is no oracle. The year attempts fewer removals in a minority |
+| `heap_pool_stays_within_its_limits` | The same assertions, with a limit of 16 MiB and a second pool of 48 MiB | The bound on idle memory has doubled from 32 MiB, by design. The test of the slabs allows 4 MiB of slack |
+| The store's other unit tests, `share_path`, the replica's test harness | New signatures; a wait for the entry; an assertion about notifications | As strict or stricter |
