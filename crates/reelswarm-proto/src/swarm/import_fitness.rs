@@ -8,6 +8,7 @@ use super::exchange::Exchange;
 use super::message::MAX_IMPORT_WEIGHT;
 use super::meter::RateMeter;
 use super::peer::Peer;
+use super::profile::RateLevel;
 
 /// Of a fetcher that should import only if no other can.
 pub const MIN_IMPORT_WEIGHT: u8 = 5;
@@ -48,12 +49,22 @@ impl ImportFitness {
         let sample = if is_bottleneck { (own_rate / leading_rate).min(1.2) } else { 1.0 };
         self.relative_rate += RELATIVE_RATE_GAIN * (sample - self.relative_rate);
         match self.relative_rate {
+            _ if ignores_faster_peers && is_fast_only_in_site(exchange, context) => MIN_IMPORT_WEIGHT,
             ratio if ratio < MIN_RELATIVE_RATE => {
                 ((f64::from(MAX_IMPORT_WEIGHT) * ratio.powi(4)) as u8).max(MIN_IMPORT_WEIGHT)
             }
             _ => MAX_IMPORT_WEIGHT,
         }
     }
+}
+
+/// Returns whether the rate that sets this device above its neighbours is one that `wan_rate_limit` forbids for imports.
+/// As the fastest of its site it would get every stripe, and have no equal to fall behind.
+fn is_fast_only_in_site(exchange: &Exchange, context: &Context<'_>) -> bool {
+    let wan_limit = context.directory.get_traffic_limits().wan;
+    wan_limit.is_some_and(|limit| RateLevel::from_rate(limit.get() as f64).is_far_below(exchange.profile.proven_rate))
+        && exchange.peers.iter().any(|peer| peer.is_mesh() && !peer.is_relay && peer.rate_order.is_lt())
+        && !context.directory.is_same_site(exchange.file_id.device())
 }
 
 /// Returns whether at least half of the fetching neighbours have twice the pieces of this device.

@@ -101,3 +101,17 @@ fn transfer_follows_a_limit_that_starts_and_ends() {
     });
     assert!(counts[0] > 2 * LIMIT && counts[1] < LIMIT * 11 / 10 && counts[2] > 2 * LIMIT, "counts={counts:?}");
 }
+
+#[test]
+fn wan_limit_of_the_only_fast_device_does_not_slow_its_site() {
+    let node_sites = [0, 1, 1, 1, 1, 1, 1, 1, 1, 1];
+    let mut network = Network::new(1, &node_sites, 1, 2 * SIZE_BYTES);
+    network.nodes[1].upload_bytes_per_second *= 10;
+    network.nodes[1].limits.set(TrafficLimits { wan: NonZeroU64::new(LIMIT), ..TrafficLimits::default() });
+    // With its first pieces, it shows its rate as soon as the others arrive.
+    network.start_fetch(1);
+    network.advance_clock(Duration::from_secs(5));
+    (2..node_sites.len()).for_each(|fetcher| network.start_fetch(fetcher));
+    let seconds = finish_fetches(&mut network, 2..node_sites.len());
+    assert!(seconds < 35.0, "seconds={seconds}; the seeder's uplink needs 27 s, and the limit 60 s");
+}
