@@ -8,6 +8,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 
 use super::Context;
 use super::discovery::{IMPORTER_ANNOUNCE_INTERVAL, get_announce_interval};
+use super::importer_judge::ImporterJudge;
 use super::message::{Assignment, ImporterTable, Report, SwarmId, SwarmMessage, ZoneAssignment};
 use super::piece_set::{STRIPE_COUNT, Stripes};
 use super::profile::Profile;
@@ -50,6 +51,7 @@ pub struct Coordinator {
     fetchers: BTreeMap<DeviceId, Fetcher>,
     /// Has the devices of `fetchers`.
     roles: SiteRoles,
+    judge: ImporterJudge,
     learner: ZoneLearner,
     /// One for each other site. Created with the first table that is sent.
     remote_sites: Option<Vec<Rendezvous>>,
@@ -67,6 +69,7 @@ impl Coordinator {
             swarm_id,
             fetchers: BTreeMap::new(),
             roles: SiteRoles::default(),
+            judge: ImporterJudge::default(),
             learner: ZoneLearner::default(),
             remote_sites: None,
             remote_tables: BTreeMap::new(),
@@ -102,7 +105,8 @@ impl Coordinator {
             self.learner.record_report(device, &report.paths);
         }
         profile.zone = known_zone.unwrap_or(profile.zone);
-        self.roles.insert_member(device, Member { import_weight, profile, lagging_stripes });
+        self.roles
+            .insert_member(device, self.judge.limit_member(device, Member { import_weight, profile, lagging_stripes }));
         let fetcher = self.fetchers.entry(device).or_insert(Fetcher { sent_time: context.now, ..Fetcher::default() });
         // Repeating the importers lets the fetcher reopen the exchanges that a partition closed.
         if context.now > fetcher.sent_time + TABLE_INTERVAL {
@@ -190,7 +194,7 @@ impl Coordinator {
         if let Some(roster) = &mut self.roster {
             roster.recruit_relays(&self.roles, context);
         }
-        self.roles.judge_importers(context.now);
+        self.judge.judge_importers(&mut self.roles, context.now);
         if self.learner.is_round_due(context.now) {
             self.learn_zones(context);
         }

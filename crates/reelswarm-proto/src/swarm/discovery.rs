@@ -38,7 +38,7 @@ const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(90);
 const SCARCE_FILE_ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SCARCE_HOLDER_COUNT: usize = 2;
 /// A fetcher without progress for this long, plus a random part that grows with the site, imports everything.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Relays are recruited only for a fetch that needs at least this much more time.
 const MIN_RELAYED_SECONDS: f64 = 5.0;
 const TARGET_HOLDER_COUNT: usize = 4;
@@ -191,7 +191,7 @@ impl Discovery {
 
     fn announce(&mut self, exchange: &mut Exchange, context: &mut Context<'_>) {
         let now = context.now;
-        self.reporter.monitor.update_sample(exchange, now);
+        self.reporter.monitor.update_sample(exchange, context);
         let import_weight = self.measure_import_weight(exchange, context);
         let missing_neighbour_count = match self.last_announce_time {
             None => INITIAL_NEIGHBOUR_COUNT,

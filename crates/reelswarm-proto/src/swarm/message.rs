@@ -212,7 +212,7 @@ pub struct ZoneAssignment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub profile: Profile,
-    /// The stripes that reach it more slowly than the others.
+    /// The stripes that reach it more slowly than the others, or all if its link is mostly idle.
     pub lagging_stripes: Stripes,
     pub paths: Vec<PathSample>,
 }

@@ -17,6 +17,7 @@ mod discovery;
 mod download;
 mod exchange;
 mod import_fitness;
+mod importer_judge;
 mod link_scheduler;
 mod log_precedence;
 mod message;

@@ -6,7 +6,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -26,12 +25,6 @@ const SMALL_ZONE_DIVISOR: usize = 2;
 const SMALL_ZONE_WEIGHT: u8 = 20;
 /// Its importers have one supplier for each stripe, and this many more. One busy sender alone cannot keep a stripe going.
 const SPARE_SUPPLIER_COUNT: usize = 2;
-
-/// A stripe is judged this long after its importer has changed or was penalized, so that the reports are about the present one.
-const TRIAL_DURATION: Duration = Duration::from_secs(5);
-const JUDGEMENT_INTERVAL: Duration = Duration::from_millis(500);
-/// Each penalty divides a member's weight by this for the rest of the fetch.
-const PENALTY_DIVISOR: u8 = 3;
 
 type Importers = [Option<DeviceId>; STRIPE_COUNT];
 
@@ -59,10 +52,6 @@ impl Duties {
 #[derive(Default)]
 pub struct SiteRoles {
     members: BTreeMap<DeviceId, Member>,
-    /// The highest weight of each member whose stripes have lagged. It outlasts a `Leave`, which anyone can send.
-    weight_limits: BTreeMap<DeviceId, u8>,
-    /// By importer, when its stripes are judged next.
-    judgement_times: BTreeMap<DeviceId, Duration>,
     site_importers: Importers,
     /// Empty while all members are in one zone.
     zone_importers: BTreeMap<ZoneId, Importers>,
@@ -89,8 +78,7 @@ impl SiteRoles {
         !self.zone_importers.is_empty()
     }
 
-    pub fn insert_member(&mut self, device: DeviceId, mut member: Member) {
-        member.import_weight = member.import_weight.min(self.weight_limits.get(&device).copied().unwrap_or(u8::MAX));
+    pub fn insert_member(&mut self, device: DeviceId, member: Member) {
         self.has_changed |= self.members.insert(device, member) != Some(member);
     }
 
@@ -164,39 +152,6 @@ impl SiteRoles {
             }
         }
         suppliers
-    }
-
-    /// Lowers the weight of each importer whose stripes all lag at most of its equals.
-    pub fn judge_importers(&mut self, now: Duration) {
-        let importers = BTreeSet::from_iter(self.iterate_importers());
-        self.judgement_times.retain(|device, _| importers.contains(device));
-        for device in importers {
-            let (duties, time) =
-                (self.get_duties(device), *self.judgement_times.entry(device).or_insert(now + TRIAL_DURATION));
-            let Some(&member) = self.members.get(&device).filter(|_| now >= time) else { continue };
-            let stripes = Stripes(duties.site_stripes.0 | duties.zone_stripes.0);
-            // No zone can get a stripe faster than the site does.
-            let is_late_in_site = |stripe: usize| {
-                self.site_importers[stripe]
-                    .is_some_and(|other| other != device && self.is_reported(other, Stripes(1 << stripe)))
-            };
-            let is_excused = stripes.iterate_indexes().any(is_late_in_site);
-            let has_failed = !is_excused && self.is_reported(device, stripes);
-            self.judgement_times
-                .insert(device, now + if has_failed || is_excused { TRIAL_DURATION } else { JUDGEMENT_INTERVAL });
-            if has_failed {
-                let limit = self.weight_limits.entry(device).or_insert(MAX_IMPORT_WEIGHT);
-                *limit = (*limit / PENALTY_DIVISOR).max(1);
-                self.insert_member(device, member);
-            }
-        }
-    }
-
-    /// Returns whether most equals of `importer` report that all of `stripes` lag.
-    fn is_reported(&self, importer: DeviceId, stripes: Stripes) -> bool {
-        let witnesses = self.members.get(&importer).into_iter().flat_map(|member| self.iterate_equals(member.profile));
-        let has_reported = |witness: DeviceId| self.members[&witness].lagging_stripes.0 & stripes.0 == stripes.0;
-        witnesses.map(|witness| if has_reported(witness) { 1 } else { -1 }).sum::<i32>() > 0
     }
 
     /// Returns whether an importer of the site has changed.
@@ -322,21 +277,21 @@ fn spread_stripes(importers: &mut Importers, members: &BTreeMap<DeviceId, Member
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn to_device(index: usize) -> DeviceId {
+    pub fn to_device(index: usize) -> DeviceId {
         DeviceId::from_bytes([index as u8; 32])
     }
 
-    fn create_member(zone: u32, rate_level: u8) -> Member {
+    pub fn create_member(zone: u32, rate_level: u8) -> Member {
         let (zone, rate) = (ZoneId(zone), RateLevel(rate_level));
         let profile = Profile { zone, proven_rate: rate, possible_rate: rate, ..Profile::UNKNOWN };
         Member { import_weight: MAX_IMPORT_WEIGHT, profile, lagging_stripes: Stripes::NONE }
     }
 
     /// The members arrive one after another.
-    fn create_roles(members: impl IntoIterator<Item = Member>) -> SiteRoles {
+    pub fn create_roles(members: impl IntoIterator<Item = Member>) -> SiteRoles {
         let mut roles = SiteRoles::default();
         for (index, member) in members.into_iter().enumerate() {
             roles.insert_member(to_device(index), member);
@@ -368,25 +323,6 @@ mod tests {
                 }
             }
             assert_eq!((importers.len(), zones.len()), (25, 25), "stripe={stripe}");
-        }
-    }
-
-    #[test]
-    fn importer_loses_its_stripe_only_when_most_members_report_it() {
-        for (witness_count, expected) in [(1, true), (7, false)] {
-            let mut roles = create_roles([create_member(0, 100); 12]);
-            let importer = roles.site_importers()[3].unwrap();
-            let witnesses = (0..12).map(to_device).filter(|device| *device != importer).take(witness_count);
-            for device in witnesses {
-                roles.insert_member(device, Member { lagging_stripes: Stripes(1 << 3), ..create_member(0, 100) });
-            }
-            for now in [Duration::ZERO, TRIAL_DURATION] {
-                roles.judge_importers(now);
-                // The importer keeps announcing the full weight.
-                roles.insert_member(importer, create_member(0, 100));
-                roles.assign_importers();
-            }
-            assert_eq!(roles.site_importers()[3] == Some(importer), expected, "witness_count={witness_count}");
         }
     }
 }

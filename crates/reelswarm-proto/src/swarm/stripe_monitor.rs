@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use super::Context;
+use super::discovery::STALL_TIMEOUT;
 use super::exchange::Exchange;
+use super::meter::MovingAverage;
 use super::piece_set::{STRIPE_COUNT, Stripes};
+use super::window::Route;
 
 /// A sample ends after this time, once the reference stripe has gained `MIN_SAMPLE_PIECES`.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
@@ -14,6 +18,10 @@ const REFERENCE_RANK: usize = STRIPE_COUNT - 3;
 /// The lag alone would not do, since a new importer inherits that of the previous one.
 const MIN_RELATIVE_GAIN: f64 = 0.6;
 const MIN_SLOW_SAMPLE_COUNT: u32 = 2;
+/// A fetcher at the limit of its own link has a full window. It is idle if this many consecutive ticks show, on average,
+/// less than this part of it in use.
+const MIN_IDLE_TICK_COUNT: u32 = 50;
+const MAX_IDLE_USAGE: f64 = 0.3;
 
 #[derive(Default)]
 pub struct StripeMonitor {
@@ -21,14 +29,30 @@ pub struct StripeMonitor {
     sample_time: Duration,
     stored_counts: [u32; STRIPE_COUNT],
     slow_sample_counts: [u32; STRIPE_COUNT],
+    window_usage: MovingAverage,
+    idle_tick_count: u32,
 }
 
 impl StripeMonitor {
+    /// Returns all stripes if the fetcher is idle.
     pub fn get_lagging_stripes(&self) -> Stripes {
+        if self.idle_tick_count >= MIN_IDLE_TICK_COUNT {
+            return Stripes::ALL;
+        }
         Stripes::from_fn(|stripe| self.slow_sample_counts[stripe] >= MIN_SLOW_SAMPLE_COUNT)
     }
 
-    pub fn update_sample(&mut self, exchange: &Exchange, now: Duration) {
+    /// Call it at each tick.
+    pub fn update_sample(&mut self, exchange: &Exchange, context: &Context<'_>) {
+        let (now, claim_count) = (context.now, exchange.peers.iter().map(|peer| peer.claims.len()).sum::<usize>());
+        let window_size = context.downlink.compute_window_size(exchange.swarm_id, Route::Mesh, now);
+        self.window_usage.add_sample(claim_count as f64 / window_size as f64);
+        // A complete stall has its own remedy, and its cause is usually the source.
+        let is_idle = now < exchange.last_progress_time + STALL_TIMEOUT
+            && self.window_usage.value() < MAX_IDLE_USAGE
+            && !exchange.is_selective()
+            && !exchange.is_storage_behind();
+        self.idle_tick_count = if is_idle { self.idle_tick_count + 1 } else { 0 };
         if now < self.sample_time + MIN_SAMPLE_DURATION || exchange.is_selective() {
             return;
         }

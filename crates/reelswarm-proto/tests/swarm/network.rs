@@ -9,8 +9,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
 use reelswarm_proto::swarm::{
-    PieceHeader, PieceRequest, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL, TrafficClass,
-    TrafficLimits,
+    PieceHeader, PieceRequest, RateLevel, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL,
+    TrafficClass, TrafficLimits,
 };
 
 pub const UPLOAD_BYTES_PER_SECOND: u64 = 1_000_000;
@@ -75,6 +75,8 @@ pub struct Node {
     /// A frozen node handles no event, and its peers get no disconnect.
     pub is_frozen: bool,
     pub sends_invalid_pieces: bool,
+    /// Tells its coordinator that it is the fastest device, and its neighbours that its uplink is sound.
+    pub overstates_itself: bool,
     pub has_log_backlog: Rc<Cell<bool>>,
     pub limits: Rc<Cell<TrafficLimits>>,
     /// The time of each piece that it has sent to another site, and of each that it has received from one.
@@ -131,6 +133,7 @@ impl Network {
                 upload_bytes_per_second: UPLOAD_BYTES_PER_SECOND,
                 is_frozen: false,
                 sends_invalid_pieces: false,
+                overstates_itself: false,
                 has_log_backlog,
                 limits,
                 site_link_times: Default::default(),
@@ -263,7 +266,12 @@ impl Network {
         while let Some(action) = self.nodes[sender].swarm.poll_action() {
             let node = &mut self.nodes[sender];
             match action {
-                SwarmAction::Send { peer, message } => self.send_packet(sender, peer, Packet::Message(message)),
+                SwarmAction::Send { peer, mut message } => {
+                    if node.overstates_itself {
+                        overstate_ability(&mut message);
+                    }
+                    self.send_packet(sender, peer, Packet::Message(message));
+                }
                 SwarmAction::SendPiece { peer, header, .. } => {
                     assert!(node.swarm.get_relayed_file().is_none() || node.relayed_indexes.contains(&header.index));
                     let is_valid = !node.sends_invalid_pieces;
@@ -307,5 +315,19 @@ impl Network {
         self.sent_packets.push(packet.clone());
         let delay = ONE_WAY_DELAY + self.nodes[receiver].download_delay;
         self.schedule_event(departure_time + delay, Event::Delivery { sender, receiver, packet });
+    }
+}
+
+fn overstate_ability(message: &mut SwarmMessage) {
+    match message {
+        SwarmMessage::Announce { import_weight, report, .. } => {
+            let profile = &mut report.0.as_mut().unwrap().profile;
+            (*import_weight, profile.proven_rate, profile.possible_rate) = (100, RateLevel::MAX, RateLevel::MAX);
+        }
+        SwarmMessage::Update(_, update) => {
+            update.profile.0 = None;
+            update.interest.iter_mut().for_each(|interest| interest.has_slow_uplink = false);
+        }
+        _ => {}
     }
 }
