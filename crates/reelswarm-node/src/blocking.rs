@@ -10,3 +10,8 @@ where
 {
     tokio::task::spawn_blocking(move || job().map_err(Into::into)).await.map_err(NodeError::other)?
 }
+
+/// Runs `job` on blocking threads until it returns `false`. A stopping runtime waits for only one call.
+pub(crate) fn spawn_repeated(job: impl Fn() -> bool + Send + 'static) {
+    tokio::task::spawn_blocking(move || job().then(|| spawn_repeated(job)));
+}

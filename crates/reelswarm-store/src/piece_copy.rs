@@ -103,7 +103,8 @@ impl PieceCopy {
     }
 
     /// Reads some pieces back that a checkpoint has synced, for at most a few seconds. Only a later verification reports damage.
-    pub fn read_behind_writes(&self) {
+    /// Returns whether to repeat the call.
+    pub fn read_behind_writes(&self) -> bool {
         dispatch!(self, copy => copy.read_behind_writes())
     }
 

@@ -407,11 +407,12 @@ fn root_without_the_reports_of_the_kernel_reads_everything_in_the_final_pass() {
 }
 
 #[test]
-fn reads_wait_while_a_sync_is_slow() {
+fn short_reads_wait_while_a_sync_is_slow() {
     let _lock = TEST_LOCK.lock();
     let (transfer, barrier) = (Transfer::new(Subject::File, Proof::Monitored), Arc::new(Barrier::new(2)));
     let PieceCopy::Plaintext(copy) = &transfer.copy else { unreachable!() };
-    transfer.write_pieces(0..transfer.layout.piece_count()).and_then(|()| copy.checkpoint()).unwrap();
+    let mut indexes = (0..transfer.layout.piece_count()).filter(|index| index % 8 != 0);
+    indexes.try_for_each(|index| transfer.write_pieces(index..index + 1)).and_then(|()| copy.checkpoint()).unwrap();
     thread::scope(|scope| {
         scope.spawn(|| {
             let mut barrier = Some(barrier.clone());

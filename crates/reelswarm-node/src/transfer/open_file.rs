@@ -11,6 +11,7 @@ use super::delta::Negotiation;
 use super::directory::LogDirectory;
 use super::session::{Session, SessionEvent};
 use super::{JobClasses, Phase, TransferProgress};
+use crate::blocking::spawn_repeated;
 use crate::copies::Copies;
 
 /// A crash loses at most about this much of a download, and the final sync has about this much to write.
@@ -133,7 +134,7 @@ impl OpenFile {
             let _ = session.storage.checkpoint();
             session.report_event(SessionEvent::Checkpointed);
             if should_read_back {
-                session.storage.read_behind_writes();
+                spawn_repeated(move || session.storage.read_behind_writes());
             }
         });
     }

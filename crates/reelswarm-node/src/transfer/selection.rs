@@ -21,7 +21,7 @@ use super::output::LeasedOutput;
 use super::selection_history::{list_partial_histories, verify_histories};
 use super::space::{ListingSource, SpaceRequest, SpaceRequests};
 use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers};
-use crate::blocking::run_blocking;
+use crate::blocking::{run_blocking, spawn_repeated};
 use crate::catalog::{FileInfo, FileLookup};
 use crate::data_directory::{ExpectedVolume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
@@ -241,7 +241,7 @@ async fn read_behind_writes(writer: &Arc<SelectionWriter>) -> StepError {
         if let Err(error) = run_step(move || syncing_handle.sync_chunks()).await {
             return error;
         }
-        tokio::task::spawn_blocking(move || reading_handle.read_behind_writes());
+        spawn_repeated(move || reading_handle.read_behind_writes());
     }
 }
 

@@ -227,10 +227,10 @@ impl PieceStorage {
         sources.into_iter().map(checkpoint_copy).fold(Ok(()), Result::and)
     }
 
-    /// Follows a checkpoint, and blocks for at most a few seconds for each copy.
-    pub fn read_behind_writes(&self) {
+    /// Follows a checkpoint, and blocks for at most a few seconds for each copy. Returns whether to repeat the call.
+    pub fn read_behind_writes(&self) -> bool {
         let sources = self.copies.lock().sources.clone();
-        sources.iter().for_each(PieceCopy::read_behind_writes);
+        sources.iter().fold(false, |has_more, copy| has_more | copy.read_behind_writes())
     }
 
     fn list_targets(&self) -> Vec<Arc<Target>> {

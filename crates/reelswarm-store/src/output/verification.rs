@@ -30,15 +30,15 @@ impl StagedOutput {
         self.read_back.needs_sync()
     }
 
-    /// Reads the queued chunks that are synced and due, while `is_open` holds.
+    /// Reads the queued chunks that are synced and due, while `is_open` holds. Returns whether to repeat the call.
     pub(crate) fn read_behind_writes(
         &self,
         is_open: impl Fn() -> bool + Sync,
         is_expected: impl Fn(Range<u64>, &[u8]) -> bool + Sync,
-    ) {
-        if let Ok(location) = self.locate_content(&self.content_path()) {
-            self.read_back.read_behind_writes(location, is_open, is_expected);
-        }
+    ) -> bool {
+        let path = self.content_path();
+        self.locate_content(&path)
+            .is_ok_and(|location| self.read_back.read_behind_writes(location, is_open, is_expected))
     }
 
     /// Syncs the complete content, and reads those `chunks` of its stream from the volume that have no valid earlier read.

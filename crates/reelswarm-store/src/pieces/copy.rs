@@ -248,9 +248,9 @@ impl StoredCopy {
     }
 
     /// Reads the pieces back that are synced and due, so that the first verification can omit them.
-    pub fn read_behind_writes(&self) {
+    pub fn read_behind_writes(&self) -> bool {
         let is_expected = |chunk: Range<u64>, data: &[u8]| self.has_expected_data(chunk.start, data);
-        self.read_back.read_behind_writes(self.locate_data(), || self.is_valid(), is_expected);
+        self.read_back.read_behind_writes(self.locate_data(), || self.is_valid(), is_expected)
     }
 
     /// Returns the reads behind the writes, to the first verification of a new copy.

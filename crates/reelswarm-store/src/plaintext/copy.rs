@@ -448,10 +448,9 @@ impl PlaintextCopy {
     }
 
     /// Reads the pieces back that are synced and due, so that [`Self::verify_content`] can omit them.
-    pub fn read_behind_writes(&self) {
-        if let Some(output) = self.get_staged_output() {
-            output.read_behind_writes(|| self.is_valid(), |chunk, plaintext| self.record_read(chunk, plaintext, false));
-        }
+    pub fn read_behind_writes(&self) -> bool {
+        let is_expected = |chunk, plaintext: &[u8]| self.record_read(chunk, plaintext, false);
+        self.get_staged_output().is_some_and(|output| output.read_behind_writes(|| self.is_valid(), is_expected))
     }
 
     /// Completes the read-back of the staged output, and checks that its bytes have the digest `expected`. Discards each

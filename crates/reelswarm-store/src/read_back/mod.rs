@@ -28,9 +28,11 @@ use self::reader::StreamReader;
 use crate::error::Result;
 use crate::ranges::RangeSet;
 
-/// While a sync has run for longer, the drive does not keep up with the writes, and the reads leave it to them.
+/// While a sync has run for longer, the drive does not keep up with the writes.
 const MAX_SYNC_DURATION: Duration = Duration::from_millis(500);
-/// A stopping daemon waits for the reads behind the writes. The next sync starts them again.
+/// A busy drive gets no shorter read, whose seek would cost more than the same bytes do in the final pass.
+const MIN_BUSY_READ_BYTES: u64 = MAX_BATCH_BYTES / 2;
+/// A stopping daemon waits for one call of [`ReadBack::read_behind_writes`].
 const MAX_TRAILING_DURATION: Duration = Duration::from_secs(3);
 /// Some threads hash while the others wait for the drive.
 const THREAD_COUNT: usize = 3;
@@ -102,21 +104,16 @@ impl ReadBack {
     }
 
     /// Reads the synced chunks that are due, while `is_open` holds. Returns at once if another thread is reading.
+    /// Returns whether the time limit has ended the call, so that it should be repeated.
     pub fn read_behind_writes(
         &self,
         location: Location,
         is_open: impl Fn() -> bool + Sync,
         is_expected: impl Fn(Range<u64>, &[u8]) -> bool + Sync,
-    ) {
-        let (start_time, Some(_pass)) = (Instant::now(), self.pass_lock.try_lock()) else { return };
-        let should_continue = |_| {
-            let State { sync_start_time, is_final, .. } = *self.state.lock();
-            let is_drive_busy = sync_start_time.is_some_and(|time| time.elapsed() > MAX_SYNC_DURATION);
-            self.guard.is_intact()
-                && !(is_final || is_drive_busy)
-                && start_time.elapsed() < MAX_TRAILING_DURATION
-                && is_open()
-        };
+    ) -> bool {
+        let (start_time, Some(_pass)) = (Instant::now(), self.pass_lock.try_lock()) else { return false };
+        let is_active = || self.guard.is_intact() && !self.state.lock().is_final && is_open();
+        let should_continue = |_| is_active() && start_time.elapsed() < MAX_TRAILING_DURATION;
         let check_chunk = |chunk, bytes: io::Result<&[u8]>| {
             if !bytes.is_ok_and(|bytes| is_expected(chunk, bytes)) {
                 self.guard.invalidate();
@@ -126,6 +123,7 @@ impl ReadBack {
         if should_continue(0) {
             let _ = self.read_due_chunks(location, should_continue, check_chunk);
         }
+        is_active() && start_time.elapsed() >= MAX_TRAILING_DURATION
     }
 
     /// Makes those of `chunks` due that still need a read. The content is synced, and no write is in progress.
@@ -175,7 +173,12 @@ impl ReadBack {
                 return None;
             }
             let mut state = self.state.lock();
-            state.queue.take_batch().inspect(|chunks| state.started_ranges.insert(join_chunks(chunks)))
+            let is_busy =
+                !state.is_final && state.sync_start_time.is_some_and(|time| time.elapsed() > MAX_SYNC_DURATION);
+            state
+                .queue
+                .take_batch(if is_busy { MIN_BUSY_READ_BYTES } else { 0 })
+                .inspect(|chunks| state.started_ranges.insert(join_chunks(chunks)))
         };
         let read_batches = || {
             let max_bytes = self.size_bytes.min(MAX_BATCH_BYTES.max(MAX_PIECE_BYTES as u64));

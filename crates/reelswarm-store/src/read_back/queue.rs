@@ -63,17 +63,23 @@ impl ReadQueue {
         !self.due_chunks.is_empty()
     }
 
-    /// Returns the first due chunk and those that adjoin it.
-    pub fn take_batch(&mut self) -> Option<Vec<Range<u64>>> {
-        let (start, mut end) = self.has_due_chunks().then(|| self.due_chunks.pop_first())??;
-        let mut chunks = Vec::from_iter(Some(start..end));
-        while let Some(entry) = self.due_chunks.first_entry()
-            && *entry.key() == end
-            && entry.get() - start <= MAX_BATCH_BYTES
-        {
-            chunks.push(end..*entry.get());
-            end = entry.remove();
+    /// Returns the first adjacent due chunks that have at least `min_bytes` together.
+    pub fn take_batch(&mut self, min_bytes: u64) -> Option<Vec<Range<u64>>> {
+        self.has_due_chunks().then_some(())?;
+        let mut chunks: Vec<Range<u64>> = Vec::new();
+        for (&start, &end) in &self.due_chunks {
+            if let (Some(first), Some(last)) = (chunks.first(), chunks.last())
+                && (start != last.end || end - first.start > MAX_BATCH_BYTES)
+            {
+                if last.end - first.start >= min_bytes {
+                    break;
+                }
+                chunks.clear();
+            }
+            chunks.push(start..end);
         }
+        (chunks.last()?.end - chunks[0].start >= min_bytes).then_some(())?;
+        chunks.iter().for_each(|chunk| _ = self.due_chunks.remove(&chunk.start));
         Some(chunks)
     }
 }
@@ -90,7 +96,7 @@ mod tests {
 
     fn take_batches(queue: &mut ReadQueue) -> Vec<Vec<u64>> {
         let list_indexes = |chunks: Vec<Range<u64>>| chunks.iter().map(|chunk| chunk.start / CHUNK_BYTES).collect();
-        std::iter::from_fn(|| queue.take_batch()).map(list_indexes).collect()
+        std::iter::from_fn(|| queue.take_batch(0)).map(list_indexes).collect()
     }
 
     #[test]
@@ -110,5 +116,14 @@ mod tests {
         write_chunks(&mut queue, [9, 3, 1, 0, 2, 4, 5, 6, 7]);
         queue.record_sync(queue.written_count());
         assert_eq!(take_batches(&mut queue), [vec![0, 1, 2, 3], vec![4, 5], vec![9]]);
+    }
+
+    #[test]
+    fn short_runs_stay_due_while_a_minimum_applies() {
+        let chunks = [0, 2, 3, 5].map(|index| index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES);
+        let mut queue = ReadQueue::from_due_chunks(chunks.iter().cloned());
+        assert_eq!(queue.take_batch(2 * CHUNK_BYTES).unwrap(), chunks[1..3]);
+        assert_eq!(queue.take_batch(2 * CHUNK_BYTES), None);
+        assert_eq!(take_batches(&mut queue), [[0], [5]]);
     }
 }

@@ -121,10 +121,12 @@ impl SelectionWriter {
     }
 
     /// Reads the chunks back that are synced and due, so that [`Self::verify_content`] can omit them.
-    pub fn read_behind_writes(&self) {
-        if let Some(output) = self.copy.get_staged_output() {
-            output.read_behind_writes(|| self.copy.is_valid(), |segment, bytes| self.has_staged_hash(segment, bytes));
-        }
+    /// Returns whether to repeat the call.
+    pub fn read_behind_writes(&self) -> bool {
+        let is_expected = |segment, bytes: &[u8]| self.has_staged_hash(segment, bytes);
+        self.copy
+            .get_staged_output()
+            .is_some_and(|output| output.read_behind_writes(|| self.copy.is_valid(), is_expected))
     }
 
     /// Completes the read-back of the staged output. [`Self::publish`] cannot be cancelled, and reads again only after a change.
