@@ -1,8 +1,8 @@
-//! Direct reads that do not stall the writers of their file.
+//! Direct reads that stall the writers of their file as little as possible.
 //!
 //! On ext4 and XFS, a direct `pread` holds the inode lock until the drive has answered, and each buffered write waits for
-//! that lock. On a drive of 250 MB/s, three such readers left a writer 5 MB/s. An asynchronous read holds the lock only
-//! during its submission.
+//! that lock. An asynchronous read holds it only during its submission. On ext4 of Linux 7.3, a write still waits for the
+//! pending reads; `journal/read-back.md` has the measurements.
 
 use std::fs::File;
 use std::io;

@@ -13,7 +13,7 @@ pub const READ_ALIGNMENT_BYTES: usize = 4096;
 enum Method {
     /// Leaves the page cache as it is.
     Direct,
-    /// The same, and does not stall the writers of the file.
+    /// The same, and does not hold the lock that the writers of the file need.
     AsyncDirect,
     /// Evicts each range before its read.
     EvictRange,

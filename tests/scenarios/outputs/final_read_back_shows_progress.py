@@ -1,10 +1,12 @@
 """On a slow drive, a fetch shows `fetching` at 100% for half of its time, without any progress.
 
-Steps: ben fetches to an ext4 volume that reads 10 MB/s, so that most of the read-back follows the last piece.
+Steps: ben fetches to an ext4 volume that reads 10 MB/s. Another program sets the staged file's mode, so
+the whole read-back follows the last piece.
 
 Promise: C7. Expected: `transfers` and the command line show the phase `verifying`, whose counter advances.
 """
 
+import glob
 import os
 import sys
 import threading
@@ -16,7 +18,7 @@ FILE_BYTES = 80_000_000
 
 
 def run_scenario(world):
-    sharer, fetcher = steps.create_pair(world)
+    sharer, fetcher = world.add("ana", lan_rate_limit="20 MB/s"), world.add("ben", quota="1 kB")
     file_id = steps.share_path(world, sharer, world.source(FILE_BYTES))
     volume, _ = steps.mount_ext4(world, 400)
     device_number, replies, counters, tables = os.stat(volume).st_dev, [], set(), []
@@ -24,6 +26,8 @@ def run_scenario(world):
     try:
         steps.limit_device(device_number, 10_000_000, 0)
         fetch.start()
+        steps.require(lib.wait(lambda: steps.get_completed_bytes(fetcher), 60, 0.05), "the fetch did not start")
+        os.chmod(*glob.glob(f"{volume}/.reelswarm-staging-*/content"), 0o644)
         while fetch.is_alive():
             fetch.join(0.2)
             for transfer in fetcher.get("transfers")["transfers"]:
