@@ -133,7 +133,7 @@ async fn write_frames(
         Some((piece, header, payload))
     }));
     loop {
-        let mut buffer = Vec::new();
+        let (mut buffer, mut is_wan_lane) = (Vec::new(), false);
         let piece = tokio::select! {
             biased;
             Some(first_message) = async { messages.as_mut()?.recv().await } => {
@@ -158,14 +158,18 @@ async fn write_frames(
                 }
                 buffer = [&first_prefix[..], &header, &second_prefix].concat();
                 // Dropping the piece frees its slot. A slow path, unlike a full uplink, must not hold that.
-                let is_wan_lane = cipher.is_some() && !state.is_same_site.load(Ordering::Relaxed);
+                is_wan_lane = cipher.is_some() && !state.is_same_site.load(Ordering::Relaxed);
                 Some(((!is_wan_lane).then_some(piece), payload))
             }
         };
         let payload = piece.as_ref().map_or(&[][..], |(_, payload)| &payload[..]);
         state.needs_keepalive.store(false, Ordering::Relaxed);
         let send_frames = async {
-            writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload)).await?;
+            let mut bytes = Buf::chain(buffer.as_slice(), payload);
+            while is_wan_lane && let Some(slice_bytes) = shared.write_pacer.wait_for_slice(bytes.remaining()).await {
+                writer.write_all_buf(&mut (&mut bytes).take(slice_bytes)).await?;
+            }
+            writer.write_all_buf(&mut bytes).await?;
             writer.flush().await
         };
         state.transfer_piece(cipher.is_some(), send_frames).await?;

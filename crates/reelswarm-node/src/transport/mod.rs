@@ -31,6 +31,7 @@ mod tls;
 mod upload;
 #[cfg(test)]
 mod vector_tests;
+mod write_pacer;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -55,6 +56,7 @@ use self::link::LinkHandle;
 use self::rate_limit::RateLimiters;
 pub use self::rate_limit::RateLimits;
 pub use self::upload::UploadStream;
+use self::write_pacer::WritePacer;
 
 /// Capacity of each event channel. When one is full, connections stop reading from their sockets.
 const EVENT_QUEUE_LENGTH: usize = 64;
@@ -175,6 +177,7 @@ struct Shared {
     /// Lanes are optional, so they may take only a quarter of the process's descriptors.
     lane_permits: Arc<Semaphore>,
     rate_limiters: RateLimiters,
+    write_pacer: WritePacer,
     sent_bytes: ByteCounters,
     received_bytes: ByteCounters,
     control_events: mpsc::Sender<LinkEvent>,
@@ -220,6 +223,7 @@ impl Transport {
             peer_versions: Mutex::default(),
             handshake_pacers: Mutex::default(),
             lane_permits: Arc::new(Semaphore::new(descriptor_limit.min(1 << 16) as usize / 4)),
+            write_pacer: WritePacer::default(),
             rate_limiters: RateLimiters::new(rate_limits),
             sent_bytes: ByteCounters::default(),
             received_bytes: ByteCounters::default(),
@@ -241,6 +245,11 @@ impl Transport {
 
     pub fn get_rate_limits(&self) -> RateLimits {
         self.0.rate_limiters.get_limits()
+    }
+
+    /// Spreads the writes of pieces to other sites, of which the swarm sends `bytes_per_second`.
+    pub fn set_uplink_pace(&self, bytes_per_second: Option<f64>) {
+        self.0.write_pacer.set_pace(bytes_per_second);
     }
 
     pub fn set_rate_limits(&self, limits: RateLimits) {

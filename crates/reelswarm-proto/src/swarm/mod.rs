@@ -265,6 +265,12 @@ impl<D: SwarmDirectory> Swarm<D> {
         exchange.is_fetching().then(|| exchange.bottleneck.get_bottleneck())
     }
 
+    /// Returns the rate of the uploads to other sites in bytes per second, while it paces them. A piece may take a
+    /// router's queue longer than it should wait, so the driver spreads the writes of each.
+    pub fn get_uplink_pace(&self) -> Option<f64> {
+        self.environment.budgets.get_uplink_pace()
+    }
+
     pub fn iterate_requested_files(&self) -> impl Iterator<Item = RequestedFile> + '_ {
         self.open_requests.iterate_files()
     }

@@ -202,6 +202,7 @@ impl FileTable {
         self.report_served_copies();
         self.availability.start_due_query(self.files.values(), &self.transfers);
         self.swarm.handle_tick(self.now);
+        self.transfers.context.transport.set_uplink_pace(self.swarm.get_uplink_pace());
         self.swarm.set_learned_link(self.link_memory.update_link(self.swarm.learned_link(), get_unix_seconds()));
         resize_caches(&self.files, &self.swarm, self.now);
         for file in self.files.values_mut() {

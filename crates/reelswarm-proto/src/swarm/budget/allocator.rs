@@ -18,7 +18,7 @@ use crate::swarm::TrafficClass;
 const DELAY_GAIN: f64 = 0.5;
 /// The link becomes congested once this part of the lower classes' devices are delayed. It stays so while the second
 /// part of them are, and of the highest class's.
-const CONGESTION_START_FRACTION: f64 = 0.5;
+const CONGESTION_START_FRACTION: f64 = 0.35;
 const CONGESTION_END_FRACTION: f64 = 0.15;
 
 struct Reporter {
@@ -92,8 +92,11 @@ impl Allocator {
             self.estimator = SpareRateEstimator::default();
         }
         self.detect_congestion();
-        let has_lower_flow = flows.iter().any(|flow| self.is_lower(flow));
-        self.estimator.record_round(self.sum_rates(flows), self.is_congested && has_lower_flow, now);
+        let rates = self.sum_rates(flows);
+        match flows.iter().any(|flow| self.is_lower(flow)) {
+            true => self.estimator.record_round(rates, self.is_congested, now),
+            false => self.estimator.record_solo_round(rates.top, now),
+        }
     }
 
     /// The highest class nearly always fills some link, so it matters most whether the lower ones are delayed too.

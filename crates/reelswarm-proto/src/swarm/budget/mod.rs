@@ -11,6 +11,7 @@ mod pacer;
 mod path_delay;
 mod reporter;
 mod spare_rate;
+mod uplink_pace;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -26,6 +27,7 @@ use self::pacer::Pacer;
 use self::path_delay::PathDelayMeter;
 use self::reporter::Reporter;
 pub use self::reporter::handle_grants;
+use self::uplink_pace::{MAX_PACED_SITE_SIZE, UplinkPace, UplinkSample};
 use super::bottleneck::Bottleneck;
 use super::link_scheduler::Direction;
 use super::message::{SwarmId, SwarmMessage};
@@ -38,6 +40,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const GRANT_LIFETIME: Duration = Duration::from_secs(3);
 /// A flow exists for this long after it last asked for tokens.
 const FLOW_LIFETIME: Duration = Duration::from_secs(3);
+/// The direction and `is_same_site` of the flows that can have a rate.
+const PACED_PATHS: [(Direction, bool); 3] = [(Direction::Up, false), (Direction::Down, false), (Direction::Down, true)];
 
 /// The configured limits on pieces, in bytes per second and for each direction. `None` is unlimited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,6 +75,7 @@ pub struct Budgets {
     limits: TrafficLimits,
     flows: BTreeMap<FlowKey, Flow>,
     reporter: Reporter,
+    uplink_pace: UplinkPace,
     /// Both are by direction.
     delay_meters: [PathDelayMeter; 2],
     allocators: [Allocator; 2],
@@ -130,7 +135,7 @@ impl Budgets {
     }
 
     pub fn remove_file(&mut self, swarm_id: SwarmId) {
-        for (direction, is_same_site) in [(Direction::Up, false), (Direction::Down, false), (Direction::Down, true)] {
+        for (direction, is_same_site) in PACED_PATHS {
             self.flows.remove(&FlowKey { direction, is_same_site, swarm_id });
         }
     }
@@ -139,10 +144,32 @@ impl Budgets {
         self.reporter.handle_disconnect(peer, now);
     }
 
-    /// The transport limits what the device sends. It can delay a received piece only once that has used the link.
+    /// Returns the rate at which the device uploads to other sites, if a long queue has made it pace them.
+    pub fn get_uplink_pace(&self) -> Option<f64> {
+        self.uplink_pace.get_pace()
+    }
+
+    /// The transport applies the configured limits to uploads. It can delay a download only once that has used the link.
     fn get_device_limit(&self, direction: Direction, is_same_site: bool) -> Option<f64> {
-        let limit = if is_same_site { self.limits.lan } else { self.limits.wan };
-        limit.filter(|_| direction == Direction::Down).map(|limit| limit.get() as f64)
+        match (direction, is_same_site) {
+            (Direction::Up, true) => None,
+            (Direction::Up, false) => self.get_uplink_pace(),
+            (Direction::Down, true) => self.limits.lan.map(|limit| limit.get() as f64),
+            (Direction::Down, false) => self.limits.wan.map(|limit| limit.get() as f64),
+        }
+    }
+
+    fn update_uplink_pace(&mut self, now: Duration) {
+        let uploads = || self.flows.iter().filter(|(key, _)| key.direction == Direction::Up).map(|(_, flow)| flow);
+        let rate = uploads().map(|flow| flow.rate.get_rate(now)).sum();
+        let is_limited = uploads().any(|flow| flow.device_pacer.has_waited(now));
+        let delay_seconds = self.delay_meters[Direction::Up as usize].get_remote_delay_seconds(now);
+        let sample = delay_seconds.map(|delay_seconds| UplinkSample { delay_seconds, rate, is_limited });
+        // The rate that the site's budget permits says nothing about the link.
+        let is_measurable = rate > 0.0
+            && (1..=MAX_PACED_SITE_SIZE).contains(&self.reporter.site_size())
+            && !uploads().any(|flow| flow.site_pacer.has_waited(now));
+        self.uplink_pace.handle_tick(sample.filter(|_| is_measurable), now);
     }
 }
 
@@ -150,8 +177,9 @@ pub fn handle_tick(context: &mut Context<'_>) {
     let now = context.now;
     context.budgets.read_limits(context.directory);
     context.budgets.flows.retain(|_, flow| now < flow.request_time + FLOW_LIFETIME);
-    for is_same_site in [false, true] {
-        divide_device_limit(is_same_site, context);
+    context.budgets.update_uplink_pace(now);
+    for (direction, is_same_site) in PACED_PATHS {
+        divide_device_limit(direction, is_same_site, context);
     }
     reporter::send_reports(context);
 }
@@ -182,8 +210,8 @@ fn describe_flows(
     }))
 }
 
-fn divide_device_limit(is_same_site: bool, context: &mut Context<'_>) {
-    let (direction, now) = (Direction::Down, context.now);
+fn divide_device_limit(direction: Direction, is_same_site: bool, context: &mut Context<'_>) {
+    let now = context.now;
     let flows = describe_flows(direction, is_same_site, |flow| &flow.device_pacer, context);
     let limit = context.budgets.get_device_limit(direction, is_same_site);
     let rates = limit.map(|limit| divide_rate(limit, &compute_contenders(&flows)));

@@ -24,6 +24,7 @@ const MAX_PIECE_INTERVAL_SECONDS: f64 = 8.0;
 pub struct Reporter {
     /// It outlasts the flows, so that the next ones do not wait for the same silent candidates.
     rendezvous: Option<Rendezvous>,
+    site_size: usize,
     next_ranking_time: Duration,
     next_report_time: Duration,
     /// Of the first report that no candidate has answered.
@@ -32,6 +33,11 @@ pub struct Reporter {
 }
 
 impl Reporter {
+    /// The number of devices, or 0 before the first report.
+    pub fn site_size(&self) -> usize {
+        self.site_size
+    }
+
     pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {
         self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.handle_disconnect(peer, now));
     }
@@ -42,12 +48,17 @@ impl Reporter {
 
     fn list_recipients(&mut self, context: &Context<'_>) -> Vec<DeviceId> {
         let (now, own_id) = (context.now, context.own_id);
-        let rank_devices = || Rendezvous::new(ALLOCATOR_KEY, context.list_site_devices(own_id));
         if now >= self.next_ranking_time {
-            self.next_ranking_time = now + RANKING_INTERVAL;
-            self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.update_candidates(rank_devices()));
+            let site_devices = context.list_site_devices(own_id);
+            (self.site_size, self.next_ranking_time) = (site_devices.len(), now + RANKING_INTERVAL);
+            let newer = Rendezvous::new(ALLOCATOR_KEY, site_devices);
+            match &mut self.rendezvous {
+                Some(rendezvous) => rendezvous.update_candidates(newer),
+                None => self.rendezvous = Some(newer),
+            }
         }
-        let mut devices = self.rendezvous.get_or_insert_with(rank_devices).poll_recipients(true, now).to_vec();
+        let recipients = self.rendezvous.iter_mut().flat_map(|rendezvous| rendezvous.poll_recipients(true, now));
+        let mut devices = Vec::from_iter(recipients.copied());
         self.unanswered_time.get_or_insert(now);
         if self.lacks_allocator(now) && !devices.contains(&own_id) {
             devices.push(own_id);
