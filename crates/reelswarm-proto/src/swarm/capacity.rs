@@ -30,6 +30,14 @@ const PROMPT_SECONDS: f64 = 2.0;
 /// The fractions of its peak download rate at which a fetcher becomes starved, and recovers.
 const STARVED_FRACTIONS: [f64; 2] = [0.7, 0.8];
 
+/// The start and the end of the latest trial.
+#[derive(Default)]
+struct Trial {
+    proven_rate: RateLevel,
+    active_seconds: f64,
+    end_time: Duration,
+}
+
 #[derive(Default)]
 pub struct CapacityMeter {
     /// In bytes per second, by direction.
@@ -40,8 +48,7 @@ pub struct CapacityMeter {
     /// The time in which pieces have moved.
     active_seconds: f64,
     remembered_rate: RateLevel,
-    /// The proven rate at the start of the latest trial, and its end.
-    trial: (RateLevel, Duration),
+    trial: Trial,
 }
 
 impl CapacityMeter {
@@ -61,11 +68,20 @@ impl CapacityMeter {
     }
 
     /// A device that is faster than its neighbours may be much faster, which they cannot show. So it leaves its possible
-    /// rate open for a moment, in which fast devices serve it as an equal. It does so again only at a higher rate.
+    /// rate open for a moment, in which fast devices serve it as an equal. It does so again at a higher rate, or
+    /// once the transfer has lasted twice as long.
     pub fn start_trial(&mut self, proven_rate: RateLevel, now: Duration) {
-        if proven_rate.is_above(self.trial.0) {
-            self.trial = (proven_rate, now + TRIAL_DURATION);
+        let trial = &self.trial;
+        if proven_rate.is_above(trial.proven_rate)
+            || self.active_seconds > 2.0 * trial.active_seconds + REMEMBERED_SECONDS
+        {
+            self.trial = Trial { proven_rate, active_seconds: self.active_seconds, end_time: now + TRIAL_DURATION };
         }
+    }
+
+    /// In bytes per second.
+    pub fn get_peak_rate(&self, direction: Direction) -> f64 {
+        self.peak_rates[direction as usize]
     }
 
     pub fn is_settled(&self) -> bool {
@@ -80,7 +96,7 @@ impl CapacityMeter {
         let min_level = if self.is_settled() { RateLevel(0) } else { self.remembered_rate };
         let [proven_rate, possible_rate] =
             [peak_rate, peak_rate + uncertainty].map(|rate| RateLevel::from_rate(rate).max(min_level));
-        let possible_rate = if now < self.trial.1 { RateLevel::MAX } else { possible_rate };
+        let possible_rate = if now < self.trial.end_time { RateLevel::MAX } else { possible_rate };
         let has_changed = |first: RateLevel, second: RateLevel| first.is_above(second) || second.is_above(first);
         if has_changed(proven_rate, profile.proven_rate) || has_changed(possible_rate, profile.possible_rate) {
             (profile.proven_rate, profile.possible_rate) = (proven_rate, possible_rate);

@@ -286,6 +286,7 @@ impl Coordinator {
         let (duties, fetcher_count) = (self.roles.get_duties(device), self.fetcher_count());
         let Some(fetcher) = self.fetchers.get_mut(&device) else { return };
         let (stripes, mut importers) = (duties.site_stripes, self.roles.list_suppliers(device, duties.zone_stripes));
+        importers.extend(self.roles.iterate_predecessors(device, stripes));
         importers.extend(
             self.remote_tables
                 .values()

@@ -136,7 +136,10 @@ impl Exchange {
         let spares_sender = sender.is_source && self.is_selective();
         let is_import = !sender.is_same_site || spares_sender;
         let is_closer = |peer: &&Peer| {
-            (is_import || (sender.is_in_other_zone && !sender.is_probed() && peer.is_in_zone()))
+            // A source is the only supply of the fast fetchers elsewhere, so slow ones leave it to them.
+            let is_spare_holder =
+                sender.is_source && peer.rate_order.is_gt() && peer.is_holder(self.layout.piece_count());
+            (is_import || is_spare_holder || (sender.is_in_other_zone && !sender.is_probed() && peer.is_in_zone()))
                 && !self.is_mesh_stalled
                 && peer.is_reliable_neighbour(now)
         };

@@ -404,7 +404,9 @@ impl Exchange {
         let neighbour_rate = self.neighbour_rate.get_rate(now) * context.downlink.get_payload_bytes(self.swarm_id)
             / neighbour_count.max(1) as f64;
         let crowd_rate = neighbour_rate.max(context.downlink.rate().get_peak_rate(now));
-        let is_slow = uplink.rate().get_rate(now) < SLOW_UPLINK_RATIO * crowd_rate
+        // A fast uplink carries little while all its receivers are slow, and their queues look like its own.
+        let is_slow = uplink.rate().get_rate(now).max(self.capacity.get_peak_rate(Direction::Up))
+            < SLOW_UPLINK_RATIO * crowd_rate
             && uplink.is_overloaded(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
         self.slow_fraction.add_sample(is_slow.into());
         let threshold = if self.has_slow_uplink { SLOW_END_FRACTION } else { SLOW_START_FRACTION };

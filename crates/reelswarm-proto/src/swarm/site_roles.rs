@@ -53,6 +53,8 @@ impl Duties {
 pub struct SiteRoles {
     members: BTreeMap<DeviceId, Member>,
     site_importers: Importers,
+    /// For each stripe, the fastest importer that has left, and its rate. It has probably finished.
+    predecessors: [Option<(RateLevel, DeviceId)>; STRIPE_COUNT],
     /// Empty while all members are in one zone.
     zone_importers: BTreeMap<ZoneId, Importers>,
     large_zones: BTreeSet<ZoneId>,
@@ -83,7 +85,11 @@ impl SiteRoles {
     }
 
     pub fn remove_member(&mut self, device: DeviceId) {
-        self.has_changed |= self.members.remove(&device).is_some();
+        let Some(member) = self.members.remove(&device) else { return };
+        self.has_changed = true;
+        for stripe in get_stripes(&self.site_importers, device).iterate_indexes() {
+            self.predecessors[stripe] = self.predecessors[stripe].max(Some((member.profile.proven_rate, device)));
+        }
     }
 
     pub fn set_zone(&mut self, device: DeviceId, zone: ZoneId) {
@@ -116,6 +122,13 @@ impl SiteRoles {
         rng: &mut StdRng,
     ) -> Vec<DeviceId> {
         self.iterate_equals(profile).filter(|other| *other != device).sample(rng, count)
+    }
+
+    /// Returns the faster devices that imported `stripes` before `device`. What they have need not enter the site again.
+    pub fn iterate_predecessors(&self, device: DeviceId, stripes: Stripes) -> impl Iterator<Item = DeviceId> {
+        let is_faster = move |rate| self.members.get(&device).is_some_and(|member| member.profile.is_slower_than(rate));
+        let predecessors = stripes.iterate_indexes().filter_map(|stripe| self.predecessors[stripe]);
+        predecessors.filter(move |(rate, _)| is_faster(*rate)).map(|(_, predecessor)| predecessor)
     }
 
     /// Returns the members of other zones from which `device` gets its stripes.
