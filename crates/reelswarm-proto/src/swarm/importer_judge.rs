@@ -12,6 +12,7 @@ use super::message::MAX_IMPORT_WEIGHT;
 use super::piece_set::Stripes;
 use super::profile::{Profile, RateLevel};
 use super::site_roles::{Member, SiteRoles};
+use super::stripe_monitor::REFERENCE_RANK;
 
 /// A stripe is judged this long after its importer has changed or was penalized, so that the reports are about the present one.
 const TRIAL_DURATION: Duration = Duration::from_secs(5);
@@ -60,7 +61,11 @@ impl ImporterJudge {
             let (duties, time) =
                 (roles.get_duties(device), *self.judgement_times.entry(device).or_insert(now + TRIAL_DURATION));
             let Some(&member) = roles.members().get(&device).filter(|_| now >= time) else { continue };
-            if let Some(rate) = find_idle_class(roles, member.profile) {
+            let stripes = Stripes(duties.site_stripes.0 | duties.zone_stripes.0);
+            // Fewer stripes can be compared with the others.
+            if stripes.iterate_indexes().count() > REFERENCE_RANK
+                && let Some(rate) = find_idle_class(roles, member.profile)
+            {
                 let limit = self.rate_limits.entry(device).or_default();
                 if limit.rate.replace(rate).is_none() {
                     limit.duration = (limit.duration * RATE_LIMIT_GROWTH).max(FIRST_RATE_LIMIT_DURATION);
@@ -68,7 +73,6 @@ impl ImporterJudge {
                 }
                 roles.insert_member(device, self.limit_member(device, member));
             }
-            let stripes = Stripes(duties.site_stripes.0 | duties.zone_stripes.0);
             // No zone can get a stripe faster than the site does.
             let is_late_in_site = |stripe: usize| {
                 roles.site_importers()[stripe]

@@ -13,7 +13,7 @@ use super::window::Route;
 const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 const MIN_SAMPLE_PIECES: u32 = 8;
 /// The reference is the third best stripe, so up to five can lag at once.
-const REFERENCE_RANK: usize = STRIPE_COUNT - 3;
+pub const REFERENCE_RANK: usize = STRIPE_COUNT - 3;
 /// A stripe lags if it is behind the reference, and gains less than this fraction of it in several consecutive samples.
 /// The lag alone would not do, since a new importer inherits that of the previous one.
 const MIN_RELATIVE_GAIN: f64 = 0.6;
@@ -34,12 +34,12 @@ pub struct StripeMonitor {
 }
 
 impl StripeMonitor {
-    /// Returns all stripes if the fetcher is idle.
+    /// Returns all stripes if the fetcher is idle although none lags behind the others.
     pub fn get_lagging_stripes(&self) -> Stripes {
-        if self.idle_tick_count >= MIN_IDLE_TICK_COUNT {
-            return Stripes::ALL;
+        match Stripes::from_fn(|stripe| self.slow_sample_counts[stripe] >= MIN_SLOW_SAMPLE_COUNT) {
+            Stripes::NONE if self.idle_tick_count >= MIN_IDLE_TICK_COUNT => Stripes::ALL,
+            stripes => stripes,
         }
-        Stripes::from_fn(|stripe| self.slow_sample_counts[stripe] >= MIN_SLOW_SAMPLE_COUNT)
     }
 
     /// Call it at each tick.
