@@ -6,18 +6,15 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
 use reelswarm_crypto::{DeviceId, SigningKey};
 use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
+use super::address_race::race_addresses;
 use super::frame::{FrameKind, read_payload, write_frame};
 use super::handshake_pacer::HandshakePacer;
-use super::resolver::SYSTEM_RESOLVER;
-use super::socket::configure_socket;
 use super::tls::{TlsIdentity, TlsStream};
 
 /// Covers three round trips on a saturated link and one lost SYN.
@@ -66,7 +63,7 @@ pub async fn read_handshake<T: DeserializeOwned>(
     postcard::from_bytes(message).map_err(io::Error::other)
 }
 
-/// Dials all `addresses` concurrently and sends `hello` on the first one that proves to be `peer`.
+/// Races `addresses`, and sends `hello` on the first one that proves to be `peer`.
 pub async fn connect(
     tls: &TlsIdentity,
     addresses: &[String],
@@ -74,40 +71,26 @@ pub async fn connect(
     hello: Hello,
     pacer: Option<&HandshakePacer>,
 ) -> io::Result<TlsStream> {
-    if addresses.is_empty() {
-        return Err(io::Error::other(format!("device {peer} has no known address")));
-    }
-    let dial_host = |socket_addresses: Vec<SocketAddr>| async move {
-        let dial_time = Instant::now();
-        let socket = TcpStream::connect(&socket_addresses[..]).await?;
-        configure_socket(&socket)?;
-        let now = Instant::now();
-        let start_time = pacer.map_or(Ok(now), |pacer| pacer.schedule_handshake(now - dial_time, now))?;
-        if start_time > now {
-            sleep_until(start_time).await;
-        }
-        tls.connect(socket, peer).await
-    };
-    let attempts = addresses.iter().map(|address| {
-        Box::pin(async move {
-            let socket_addresses = SYSTEM_RESOLVER.resolve_address(address).await?;
-            timeout(HANDSHAKE_TIMEOUT, dial_host(socket_addresses)).await?
-        })
-    });
-    let (mut stream, _) = select_ok(attempts).await?;
+    let mut stream = race_addresses(tls, addresses, peer, pacer).await?;
     write_handshake(&mut stream, hello).await?;
     Ok(stream)
 }
 
+/// Races `addresses` only if there is no `preferred_address`, or `peer` is no longer at it.
 pub async fn dial_peer(
     tls: &TlsIdentity,
+    preferred_address: Option<SocketAddr>,
     addresses: &[String],
     peer: DeviceId,
     hello: Hello,
     pacer: Option<&HandshakePacer>,
     on_version: impl FnOnce(u16),
 ) -> io::Result<(TlsStream, HelloReply)> {
-    let mut stream = connect(tls, addresses, peer, hello, pacer).await?;
+    let preferred_addresses = Vec::from_iter(preferred_address.map(|address| address.to_string()));
+    let mut stream = match connect(tls, &preferred_addresses, peer, hello, pacer).await {
+        Ok(stream) => stream,
+        Err(_) => connect(tls, addresses, peer, hello, pacer).await?,
+    };
     let reply = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream, on_version)).await??;
     Ok((stream, reply))
 }

@@ -4,6 +4,7 @@
 //! that it attached first and reads from both, so no message is lost or reordered.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -103,7 +104,7 @@ fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHa
         inbound_queue,
         dials: JoinSet::new(),
         connections: JoinSet::new(),
-        can_dial_lanes: false,
+        lane_address: None,
         dialed_lane_count: 0,
         silent_interval_count: 0,
         idle_interval_count: 0,
@@ -132,8 +133,8 @@ struct Link {
     inbound_queue: mpsc::Receiver<Box<Connection>>,
     dials: JoinSet<Result<Box<Connection>, CloseReason>>,
     connections: JoinSet<io::Result<()>>,
-    /// Only a side whose dial succeeded opens lanes, since it may accept no inbound connections.
-    can_dial_lanes: bool,
+    /// The address that has won this side's dial. Only such a side opens lanes, since it may accept no inbound connections.
+    lane_address: Option<SocketAddr>,
     /// Includes the failed dials, so a peer that accepts no further lane is not dialed without end.
     dialed_lane_count: usize,
     silent_interval_count: u32,
@@ -185,7 +186,7 @@ impl Link {
                     let error = result.map_or_else(|error| Some(error.into()), Result::err);
                     return Err(error.map_or(CloseReason::Requested, CloseReason::Failed));
                 }
-                () = state.lanes_required.notified(), if self.can_dial_lanes && self.dials.is_empty() => self.dial_lanes(),
+                () = state.lanes_required.notified(), if self.lane_address.is_some() && self.dials.is_empty() => self.dial_lanes(),
                 () = state.close_requested.notified() => return Err(CloseReason::Requested),
                 _ = checks.tick() => self.check_activity()?,
             }
@@ -215,7 +216,7 @@ impl Link {
     }
 
     fn start_dial(&mut self, is_lane: bool) {
-        let (shared, peer) = (self.shared.clone(), self.peer);
+        let (shared, peer, lane_address) = (self.shared.clone(), self.peer, self.lane_address);
         let hello = if is_lane { Hello::Lane(self.nonce) } else { Hello::Primary(self.nonce) };
         self.dials.spawn(async move {
             let PeerLocation { addresses, remote_site } = shared.directory.locate_peer(peer).unwrap_or_default();
@@ -223,7 +224,7 @@ impl Link {
             let paced_site = remote_site.filter(|_| !is_lane);
             let pacer = paced_site.map(|site| shared.handshake_pacers.lock().entry(site).or_default().clone());
             let on_version = |version| shared.record_peer_version(peer, version);
-            match dial_peer(&shared.tls, &addresses, peer, hello, pacer.as_deref(), on_version)
+            match dial_peer(&shared.tls, lane_address, &addresses, peer, hello, pacer.as_deref(), on_version)
                 .await
                 .map_err(CloseReason::Failed)?
             {
@@ -260,7 +261,9 @@ impl Link {
             self.handle.state.lane_count.fetch_add(1, Ordering::Relaxed);
             Some(WriteQueues { messages: None, pieces: self.handle.lane_pieces.clone() })
         } else {
-            self.can_dial_lanes |= !is_inbound;
+            if !is_inbound {
+                self.lane_address = stream.get_ref().0.socket().peer_addr().ok();
+            }
             self.primary_queues.take()
         };
         let (shared, state, peer, nonce) = (self.shared.clone(), self.handle.state.clone(), self.peer, self.nonce);

@@ -8,6 +8,7 @@
 //! Invariant: only a device that [`PeerDirectory::is_current`] accepts gets a link. Any other
 //! device gets at most one bounded request and response as a *guest*, or an [`UploadStream`].
 
+mod address_race;
 mod callback;
 mod connection;
 mod event_loop;
@@ -74,7 +75,7 @@ pub trait PeerDirectory: Send + Sync + 'static {
 
 #[derive(Clone, Debug, Default)]
 pub struct PeerLocation {
-    /// `HOST:PORT` strings, which are dialed concurrently.
+    /// `HOST:PORT` strings, which a dial races.
     pub addresses: Vec<String>,
     /// `None` for a peer in the site of this device.
     pub remote_site: Option<String>,

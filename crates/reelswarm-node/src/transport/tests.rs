@@ -13,6 +13,7 @@ use super::*;
 /// Only ends a test that would otherwise hang.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The addresses of a device are separated by commas.
 #[derive(Default)]
 struct StaticDirectory(Mutex<BTreeMap<DeviceId, String>>);
 
@@ -22,7 +23,8 @@ impl PeerDirectory for StaticDirectory {
     }
 
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
-        Some(PeerLocation { addresses: vec![self.0.lock().get(&peer)?.clone()], remote_site: None })
+        let addresses = self.0.lock().get(&peer)?.split(',').map(str::to_owned).collect();
+        Some(PeerLocation { addresses, remote_site: None })
     }
 }
 
@@ -81,6 +83,19 @@ impl OutgoingPiece for FilledPiece {
     }
 }
 
+/// Sends large pieces until one arrives on a lane, which alone computes `payload_hash`.
+async fn wait_for_lane(sender: &Endpoint, receiver: &mut Endpoint) {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while Instant::now() < deadline {
+        sender.transport.send_piece(receiver.id, 1 << 18, Arc::new(FilledPiece(0)));
+        let Some(SwarmEvent::Piece { payload_hash, .. }) = receiver.events.swarm.recv().await else { panic!() };
+        if payload_hash.is_some() {
+            return;
+        }
+    }
+    panic!("no lane has opened within {TEST_TIMEOUT:?}");
+}
+
 #[tokio::test]
 async fn simultaneous_dials_keep_every_message_in_order() {
     let (mut first, mut second) = start_pair().await;
@@ -119,6 +134,31 @@ async fn other_device_at_the_expected_address_receives_nothing() {
     first.transport.send_control(absent_id, vec![1]);
     assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Disconnected(_))));
     assert!(second.events.control.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn link_skips_a_silent_address_and_another_device_and_its_lanes_dial_neither() {
+    let ((sender, mut receiver), other) = (start_pair().await, Endpoint::start(3).await);
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    silent_listener.set_nonblocking(true).unwrap();
+    let addresses = format!("{},{},{}", silent_listener.local_addr().unwrap(), other.address, receiver.address);
+    sender.directory.0.lock().insert(receiver.id, addresses);
+    wait_for_lane(&sender, &mut receiver).await;
+    assert_eq!(silent_listener.incoming().map_while(Result::ok).count(), 1);
+    assert!(other.events.control.is_empty());
+}
+
+#[tokio::test]
+async fn lanes_reach_a_peer_that_has_left_the_address_of_the_primary_connection() {
+    let (sender, mut receiver) = start_pair().await;
+    sender.transport.send_control(receiver.id, vec![1]);
+    receiver.receive_message().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let previous_address = std::mem::replace(&mut receiver.address, listener.local_addr().unwrap().to_string());
+    receiver.transport.replace_listener(listener).await;
+    while tokio::net::TcpStream::connect(&previous_address).await.is_ok() {}
+    sender.admit(&receiver);
+    wait_for_lane(&sender, &mut receiver).await;
 }
 
 #[tokio::test]
@@ -175,8 +215,8 @@ async fn restarted_peer_replaces_its_stale_link() {
 async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
     let (mut first, second) = start_pair().await;
     let (identity, addresses) = (tls::TlsIdentity::new(&second.key), [first.address.clone()]);
-    let _primary = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
-    let (stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Lane([0; 8]), None, drop).await.unwrap();
+    let _primary = dial_peer(&identity, None, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
+    let (stream, _) = dial_peer(&identity, None, &addresses, first.id, Hello::Lane([0; 8]), None, drop).await.unwrap();
     let lane::Lane { mut socket, mut write_cipher, read_cipher } = lane::Lane::from_tls(stream).await.unwrap();
     let frames = [(FrameKind::PieceHeader, vec![7]), (FrameKind::PiecePayload, vec![7; 1 << 18])];
 
@@ -231,7 +271,8 @@ async fn check_peer_disconnection(should_send_frame: bool) {
     let (mut first, second) = start_pair().await;
     let identity = tls::TlsIdentity::new(&second.key);
     let addresses = [first.address.clone()];
-    let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
+    let (mut stream, _) =
+        dial_peer(&identity, None, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
     // A message that is sent after the overflow opens a new link, whose dial must fail.
     first.directory.0.lock().insert(second.id, String::new());
     assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Connected(_))));
