@@ -253,6 +253,8 @@ fn find_top_rate(members: &BTreeMap<DeviceId, Member>) -> RateLevel {
 /// loses its stripes once it is known to be slower, and takes those of another once it has proven that it is not.
 fn spread_stripes(importers: &mut Importers, members: &BTreeMap<DeviceId, Member>, stripes: Stripes) {
     let top_rate = find_top_rate(members);
+    // A device of an earlier release never proves a rate. Unless the rates differ, it takes its share of the stripes.
+    let has_one_class = !members.values().any(|member| member.profile.is_slower_than(top_rate));
     for stripe in stripes.iterate_indexes() {
         let compute_load = |device: DeviceId, member: &Member, added_count: u32| {
             let stripe_count = get_stripes(importers, device).0.count_ones() + added_count;
@@ -281,7 +283,9 @@ fn spread_stripes(importers: &mut Importers, members: &BTreeMap<DeviceId, Member
         if current.is_some_and(|(load, _)| load <= MIN_REASSIGNMENT_GAIN) {
             continue;
         }
-        let able_members = members.iter().filter(|(_, member)| !member.profile.proven_rate.is_far_below(top_rate));
+        let able_members = members.iter().filter(|(_, member)| {
+            !member.profile.proven_rate.is_far_below(top_rate) || (member.profile == Profile::UNKNOWN && has_one_class)
+        });
         let others =
             able_members.map(|(device, member)| (compute_load(*device, member, 1) * MIN_REASSIGNMENT_GAIN, *device));
         let importer = current.into_iter().chain(others).min_by(|first, second| first.0.total_cmp(&second.0));
@@ -318,6 +322,13 @@ pub(super) mod tests {
         let newcomer = Member { profile: Profile::UNKNOWN, ..create_member(0, 0) };
         let roles = create_roles([create_member(0, 100); 10].into_iter().chain([create_member(0, 110), newcomer]));
         assert_eq!(roles.get_duties(to_device(10)).site_stripes, Stripes::ALL);
+    }
+
+    #[test]
+    fn members_without_a_profile_share_the_stripes_of_the_only_one_that_has_a_rate() {
+        let earlier_release = Member { profile: Profile::UNKNOWN, ..create_member(0, 0) };
+        let roles = create_roles([create_member(0, 100)].into_iter().chain([earlier_release; 9]));
+        assert_eq!(BTreeSet::from(*roles.site_importers()).len(), STRIPE_COUNT);
     }
 
     #[test]
