@@ -14,7 +14,7 @@ mod survey;
 pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
 pub(crate) use self::messages::{
     AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryHealth, QueryInventory,
-    QueryReinstatement, QueryWitness, ReportInventory, RetentionRequest, TokenSecret,
+    QueryReinstatement, QueryWitness, ReportInventory, Request, RetentionRequest, TokenSecret,
 };
 #[cfg(test)]
 pub(crate) use self::messages::{GuestMessage, GuestReply, Reply};

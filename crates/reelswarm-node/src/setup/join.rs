@@ -2,12 +2,13 @@
 
 use reelswarm_log::{Author, JoinRequest, Keyring, Log};
 
+use super::inviter::{describe_rpc_error, request_from_inviter};
 use super::pending::PendingSetup;
 use super::{Enrollment, NetworkOptions};
 use crate::admission::{Token, compute_token_id};
 use crate::data_directory::{DataDirectory, DeviceIdentity, Record, save_contacts};
 use crate::error::NodeError;
-use crate::rpc::{Join, Present, RpcError, dial_and_request};
+use crate::rpc::{Join, Present, dial_and_request};
 
 /// A joiner that learns of at most this many devices gives its address to the inviter at once. Otherwise the first few
 /// members could not find each other if the inviter stopped before their daemons started.
@@ -35,10 +36,9 @@ pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptio
     let agreement_key = setup.agreement_key.public_key();
     let request =
         JoinRequest::sign(&setup.signing_key, agreement_key, token.group_id, token.inviter, token.invitation.clone());
-    let site = setup.device_info.site.clone();
-    let join = Join { secret: token.secret, request: Box::new(request), site };
-    let contacts =
-        runtime.block_on(dial_and_request(signing_key, token.inviter, addresses, join)).map_err(describe_error)?;
+    let site = &setup.device_info.site;
+    let build_join = || Join { secret: token.secret, request: Box::new(request.clone()), site: site.clone() };
+    let contacts = runtime.block_on(request_from_inviter(signing_key, &token, build_join)).map_err(describe_error)?;
     let log = contacts.build_log(token.group_id).map_err(|error| {
         NodeError::other(format!("the reply of the inviting device contains an invalid entry: {error}"))
     })?;
@@ -50,17 +50,6 @@ pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptio
         tracing::debug!(%error, "the address will be published when the daemon starts");
     }
     setup.commit(&log)
-}
-
-pub(super) fn describe_rpc_error(error: RpcError, inviter_addresses: &[String]) -> NodeError {
-    match error {
-        RpcError::Refused(error) => error,
-        error => NodeError::other(format!(
-            "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable, then \
-             run the same command again",
-            inviter_addresses.join(", ")
-        )),
-    }
 }
 
 fn build_address_message(setup: &PendingSetup, log: &Log) -> Result<Present, NodeError> {

@@ -2,6 +2,7 @@
 //!
 //! Invariant: the identity file is written last. A directory without it can be set up again after any crash.
 
+mod inviter;
 mod join;
 mod pending;
 mod root_key;

@@ -96,6 +96,7 @@ pub async fn dial_peer(
 }
 
 /// Sends one request to `peer` without being a current device in its view. Needs no [`super::Transport`].
+/// An error after `peer` has proved its key has the kind [`io::ErrorKind::ConnectionAborted`].
 pub async fn request_as_guest(
     signing_key: &SigningKey,
     addresses: &[String],
@@ -103,7 +104,9 @@ pub async fn request_as_guest(
     request: &[u8],
 ) -> io::Result<Vec<u8>> {
     let stream = connect(&TlsIdentity::new(signing_key), addresses, peer, Hello::Guest, None).await?;
-    exchange_guest_frames(stream, request).await
+    exchange_guest_frames(stream, request)
+        .await
+        .map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error))
 }
 
 pub async fn exchange_guest_frames(mut stream: TlsStream, request: &[u8]) -> io::Result<Vec<u8>> {

@@ -20,6 +20,7 @@ mod formats;
 mod harness;
 mod invitations;
 mod jobs;
+mod join_retries;
 mod membership;
 mod mixed_builds;
 mod network_faults;
