@@ -111,16 +111,23 @@ impl PieceStore {
             drive_read_time: Mutex::new(Some(Instant::now())),
             pending_read_count: AtomicUsize::default(),
         };
-        // A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
-        for file_id in store.list_file_ids()? {
-            let path = store.get_copy_path(file_id);
+        match store.sync_copies() {
+            Err(_) if store.is_deleted() && !store.directory.exists() => store.check_available()?,
+            result => result?,
+        }
+        Ok(store)
+    }
+
+    /// A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
+    fn sync_copies(&self) -> Result<()> {
+        for file_id in self.list_file_ids()? {
+            let path = self.get_copy_path(file_id);
             match File::open(&path) {
                 Err(error) if is_unreadable(&error) => {}
                 file => file.and_then(|file| reelswarm_sys::flush_file(&file)).add_context("sync", &path)?,
             }
         }
-        sync_directory(&store.directory)?;
-        Ok(store)
+        sync_directory(&self.directory)
     }
 
     pub fn directory(&self) -> &Path {

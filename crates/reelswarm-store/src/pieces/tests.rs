@@ -346,6 +346,21 @@ fn default_store_has_one_owner_also_after_its_deletion() {
 }
 
 #[test]
+fn store_that_is_deleted_while_it_opens_is_created_again() {
+    let fixture = Fixture::new(1);
+    drop(fixture.create_committed_copy());
+    let directory = fixture.store.directory().to_owned();
+    let mut directory_to_delete = Some(directory.clone());
+    set_interceptor(move |_| {
+        directory_to_delete.take().into_iter().for_each(|directory| fs::remove_dir_all(directory).unwrap());
+        Ok(())
+    });
+    let store = PieceStore::open(&directory).unwrap();
+    clear_interceptor();
+    assert!(PieceStore::exists(&directory) && store.list_file_ids().unwrap().is_empty());
+}
+
+#[test]
 fn configured_store_is_recreated_only_in_an_existing_directory_of_its_own_volume() {
     let fixture = Fixture::new(1);
     let [volume, unplugged_volume] = ["volume", "unplugged"].map(|name| fixture.directory.path().join(name));
