@@ -175,6 +175,17 @@ def build_narrow_link(scale: StudioScale, rng: Random, other_count: int = 4, is_
     return studio
 
 
+def build_urgent_fetches(scale: StudioScale, rng: Random) -> Studio:
+    """The cut crosses the narrow link beside 12 fetches of a higher priority, each with 1.6% of its size."""
+    studio = build_narrow_link(scale, rng, other_count=0)
+    studio.shares[0].priority = 0
+    for index in range(12):
+        start_s = (0.1 + 0.2 * index) * scale.bound_s
+        share = scale.create_share(1 + index % 4, [22 + index % 4], start_s=start_s, size_factor=0.016)
+        studio.shares.append(dataclasses.replace(share, priority=CUT_PRIORITY, name=OTHER_SHARES))
+    return studio
+
+
 def build_wrong_labels(scale: StudioScale, rng: Random, is_sharer_wrong: bool = False) -> Studio:
     """Six fetchers, or the sharer, have the label of the next site."""
     studio = build_sites(scale, rng, 14, 36)
@@ -345,6 +356,7 @@ CASES: dict[str, Case] = {
     "narrow": create_narrow_case(build_narrow_link),
     "narrow-replicas": create_narrow_case(partial(build_narrow_link, is_fetched=False)),
     "narrow-alone": create_narrow_case(partial(build_narrow_link, other_count=0)),
+    "narrow-urgent": Case(build_urgent_fetches, StudioScale(60, 150), StudioScale(1000, 3000)),
     "labels-wrong": Case(build_wrong_labels),
     "labels-wrong-sharer": Case(partial(build_wrong_labels, is_sharer_wrong=True)),
     "labels-many": Case(build_many_labels, StudioScale(3, 16), StudioScale(1000, 2000)),

@@ -13,5 +13,8 @@ it ends when the stripes are gone, so they would return.
 
 **Test.** `wan_limit_of_the_only_fast_device_does_not_slow_its_site` takes 60 s without the fix, and 28 s with it.
 
-**What remains.** Nothing checks a sole fastest importer that is slow for another reason. A member with a fifth of the uplink that
-announced a false `proven_rate` doubled the time of 12 fetchers. A check needs a comparison, such as three stripes that stay with slower members.
+**Other causes.** A member with a fifth of the uplink that announced a false `proven_rate` doubled the time of 12 fetchers in the same way.
+`ImporterJudge` now disregards the rate of an importer that leaves slower members idle.
+
+**What remains.** If the only fast machine of a site has a disk of 0.3 of a standard link, the last standard machine took 1.11 to 1.95 of a
+bound of 60 s in seven simulated seeds (`8964bde`: 1.12 to 1.14 in six). At ten times the rates, it took 1.05 to 1.11.
