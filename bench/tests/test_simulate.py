@@ -6,6 +6,7 @@ import os
 import pytest
 
 from bench.simulate import run_scenario
+from bench.studio.simulate import create_parser, simulate_studio
 
 SEED = 1
 # The ratios that the scheduler reaches, with room for the change of its random choices that any edit causes.
@@ -34,3 +35,12 @@ def test_scenario_completes_within_its_ratios(name: str) -> None:
     assert result["incomplete_count"] == 0
     assert result["p50_ratio"] > 1
     assert {field: result[field] for field, limit in MAX_VALUES[name].items() if result[field] > limit} == {}
+
+
+@pytest.mark.parametrize("name", ["narrow", "narrow-replicas"])
+def test_cut_gets_a_narrow_site_link_before_other_machines(name: str) -> None:
+    """Without the budget of the site's link, the cut needs 3 to 5 times its bound."""
+    arguments = create_parser().parse_args([os.environ["REELSWARM_SIMULATOR"], name, "--real-scale"])
+    result = simulate_studio(arguments, name, SEED)
+    assert result["incomplete_count"] == 0
+    assert result["shares"]["cut"]["ratios"]["standard"][-1] < 1.5

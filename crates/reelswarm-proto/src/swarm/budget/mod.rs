@@ -27,7 +27,7 @@ use self::pacer::Pacer;
 use self::path_delay::PathDelayMeter;
 use self::reporter::Reporter;
 pub use self::reporter::handle_grants;
-use self::uplink_pace::{MAX_PACED_SITE_SIZE, UplinkPace, UplinkSample};
+use self::uplink_pace::{MAX_PACED_SITE_SIZE, MIN_MEASURED_FLOW_AGE, UplinkPace, UplinkSample};
 use super::bottleneck::Bottleneck;
 use super::link_scheduler::Direction;
 use super::message::{SwarmId, SwarmMessage};
@@ -168,6 +168,8 @@ impl Budgets {
         // The rate that the site's budget permits says nothing about the link.
         let is_measurable = rate > 0.0
             && (1..=MAX_PACED_SITE_SIZE).contains(&self.reporter.site_size())
+            && (self.get_uplink_pace().is_some()
+                || uploads().any(|flow| now >= flow.start_time + MIN_MEASURED_FLOW_AGE))
             && !uploads().any(|flow| flow.site_pacer.has_waited(now));
         self.uplink_pace.handle_tick(sample.filter(|_| is_measurable), now);
     }

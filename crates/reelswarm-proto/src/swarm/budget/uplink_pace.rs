@@ -8,6 +8,8 @@ use crate::swarm::TICK_INTERVAL;
 
 /// In a larger site, devices that paced themselves would hide the congestion from its allocator.
 pub const MAX_PACED_SITE_SIZE: usize = 4;
+/// Until its lanes are open, the messages of a new flow wait behind its pieces.
+pub const MIN_MEASURED_FLOW_AGE: Duration = Duration::from_secs(4);
 /// Pacing starts once messages have been delayed by this much for `START_DURATION`.
 const MAX_DELAY_SECONDS: f64 = 0.1;
 const START_DURATION: Duration = Duration::from_secs(2);
