@@ -9,4 +9,5 @@ its rate then decays for a further second or two while nothing uses the link.
 
 **Tried.** Yielding only what the highest class could use by tripling its rate gave 1.30 instead of 1.41. With a factor of 6, it gave 1.29.
 
-**Status.** Open. The allocator does not know how many bytes a flow lacks, so it cannot end the pause together with the flow.
+**Status.** Open in the simulator. On real daemons, in one run each, the crowd took 1.01 with `8964bde`, 1.39 with the first allocator, and 1.05 with the
+present one, whose small fetches gain only a factor of two. The allocator does not know how many bytes a flow lacks, so it cannot end the pause together with the flow.
