@@ -29,6 +29,18 @@ The constraint: no encoding on the wire or on disk changes, and the tests pass w
 The number of reads of the replica did not fall. What changed is that none can write, hold the lock across an await, or keep it by accident.
 The replacement of `Control` added about 1,100 lines, where a first estimate was 500 fewer: constructors, imports and one type for each request cost more than the merged mechanisms saved.
 
+## Behaviour
+
+The commit that replaced `Control` (`f61e131`) against its parent, with `bench.flash_crowd` and `bench.heal --partition-s 40` at `--scale small` (36 daemons) and seed 1.
+Each ran once, on 6 cores of a busy host, so this rules out a large regression and no small one.
+
+| | Before | After |
+|---|---|---|
+| Crowd, median and 99th percentile over the bound | 1.11, 1.15 | 1.12, 1.18 |
+| `saved` over the bound | 1.12 | 1.14 |
+| CPU time of all daemons in the crowd | 27 s | 30 s |
+| Heal, median and last node | 3.6 s, 6.6 s | 3.4 s, 3.6 s |
+
 ## Decisions
 
 **Components are handles with their dependencies as fields.** Each is `Clone`, and keeps its own state behind one `Arc`. `Arc<Component>` was the
@@ -83,5 +95,6 @@ parameter from the methods that it and its callees use. When other changes had t
 - Three fan-outs do not use `Survey`: the fetcher count, which uses swarm messages; `doctor`'s probes of a few devices of each site; and the inventories of a removal's targets. A removed
   device's polls for its reinstatement are periodic, and have their own loop.
 - Some names reach the daemon through `reelswarm-proto` and `reelswarm-log`: those of recoverable files, of files at risk, and the resolution of a selector. Sealed names have to cover these too.
+- Repeat the runs above on an idle host, to tell whether the 3 s of CPU time are noise.
 - Removal checks still run only in the daemon, and no simulator covers them.
 - `Removals`, `Retention` and `Witnesses` are passed to free functions more often than they have methods.
