@@ -26,10 +26,10 @@ const MAX_CAPACITY_ERROR_SECONDS: f64 = 0.1;
 const EMPTY_DURATION: Duration = Duration::from_secs(2);
 const GROWTH_PER_SECOND: f64 = 0.15;
 /// Pacing ends if the queue has been empty, or the uploads have not waited, for this long.
-const UNUSED_DURATION: Duration = Duration::from_secs(5);
-/// A queue that does not drain in this time is that of other traffic, to which the uploads would lose the whole link.
-/// Pacing then pauses, twice as long each time.
-const MAX_DRAIN_DURATION: Duration = Duration::from_secs(8);
+const UNUSED_DURATION: Duration = Duration::from_secs(8);
+/// A queue that remains while the estimate falls to this part is that of other traffic, to which the uploads would lose
+/// the whole link. Pacing then pauses, twice as long each time.
+const MIN_CAPACITY_FRACTION: f64 = 0.5;
 const MIN_PAUSE: Duration = Duration::from_secs(15);
 const MAX_PAUSE: Duration = Duration::from_secs(480);
 
@@ -46,9 +46,10 @@ pub struct UplinkSample {
 pub struct UplinkPace {
     /// The estimated capacity and the pace, in bytes per second.
     rates: Option<(f64, f64)>,
-    /// When the delay was last below `MAX_DELAY_SECONDS`, below the target, and above a quarter of that.
+    /// The estimate at the start, or when the delay was last at its target.
+    drained_capacity: f64,
+    /// When the delay was last below `MAX_DELAY_SECONDS`, and last above a quarter of the target.
     short_queue_time: Duration,
-    target_time: Duration,
     queue_time: Duration,
     limited_time: Duration,
     pause: Duration,
@@ -70,20 +71,20 @@ impl UplinkPace {
         if sample.is_none_or(|sample| sample.delay_seconds > TARGET_DELAY_SECONDS / 4.0) {
             self.queue_time = now;
         }
-        if self.rates.is_none() || sample.is_none_or(|sample| sample.delay_seconds <= TARGET_DELAY_SECONDS) {
-            self.target_time = now;
-        }
         if self.rates.is_none() || sample.is_some_and(|sample| sample.is_limited) {
             self.limited_time = now;
         }
         if now > self.limited_time.min(self.queue_time) + UNUSED_DURATION {
             self.rates = None;
-        } else if now > self.target_time + MAX_DRAIN_DURATION {
+        } else if self.rates.is_some_and(|(capacity, _)| capacity < MIN_CAPACITY_FRACTION * self.drained_capacity) {
             self.pause = (2 * self.pause).clamp(MIN_PAUSE, MAX_PAUSE);
             (self.rates, self.pause_end_time) = (None, now + self.pause);
         } else if let Some(sample) = sample {
             let initial_capacity = (now >= self.short_queue_time + START_DURATION).then_some(sample.rate);
             let capacity = self.rates.map(|(capacity, _)| capacity).or(initial_capacity);
+            if self.rates.is_none() || sample.delay_seconds <= TARGET_DELAY_SECONDS {
+                self.drained_capacity = capacity.unwrap_or(0.0);
+            }
             self.rates = capacity.map(|capacity| self.compute_rates(capacity, sample, now));
         }
     }
