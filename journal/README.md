@@ -12,6 +12,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [One scheduler for each device](device-scheduler.md)
 - [Priorities under contention](contention.md)
 - [Slow uplinks in a crowd](uneven-crowds.md)
+- [Zones below the site](zones.md)
+- [Roles by outcome and by rate](roles-by-outcome.md)
 - [Stripe relays](stripe-relays.md)
 - [Full speed between sites without BBR](site-lanes.md)
 - [Site links slower than the node links](slow-site-links.md)
