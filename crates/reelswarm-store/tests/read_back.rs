@@ -95,7 +95,7 @@ impl Transfer {
         fail_calls(if proof == Proof::Portable { &[SystemCall::MonitorAccess] } else { &[] }, Errno::NOSYS);
         let create_output = |kind: ShareKind| {
             let (file_key, path) = (&build_key(), &root.path().join("project/out"));
-            let request = OutputRequest { file_id: FILE_ID, file_key, layout, kind, path };
+            let request = OutputRequest { file_id: FILE_ID, file_key, layout, kind, path, mount_point: None };
             PieceCopy::Plaintext(open_outputs(root.path()).0.create_staging(request).unwrap().1)
         };
         let copy = match subject {

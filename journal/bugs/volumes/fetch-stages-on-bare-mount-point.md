@@ -19,8 +19,8 @@ compares it before and after the reservation. A command exits 1, and a job stays
 
 ## What remains
 
-An unmount in the moment between the last comparison and the creation of the staging is not noticed by a command. Closing that needs every
-path of the staging to be relative to an open directory, which would block the unmount. A command whose volume cannot be inspected at its
+An unmount between the last comparison and the creation of the staging has [its own fix](unmount-during-staging-record.md).
+A command whose volume cannot be inspected at its
 start is not compared, so one that starts on a bare mount point still writes there.
 
 ## Test

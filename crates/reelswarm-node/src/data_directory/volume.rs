@@ -76,12 +76,13 @@ impl ExpectedVolume {
         Self(task.map(|result| result.ok().flatten().unzip()).boxed().shared())
     }
 
-    /// Fails if the volume is no longer mounted at the directory of `output_path`.
-    pub(crate) async fn check_mounted(&self, output_path: &Path) -> Result<(), NodeError> {
+    /// Fails if the volume is no longer mounted at the directory of `output_path`. Returns its mount point, unless any
+    /// volume is accepted.
+    pub(crate) async fn check_mounted(&self, output_path: &Path) -> Result<Option<LocalPath>, NodeError> {
         let (mount_point, identity) = self.0.clone().await;
         match output_path.parent().filter(|_| mount_point.is_some()) {
-            Some(directory) => check_same_volume(directory, mount_point, identity).await.map(drop),
-            None => Ok(()),
+            Some(directory) => check_same_volume(directory, mount_point, identity).await.map(|(path, _)| Some(path)),
+            None => Ok(None),
         }
     }
 }

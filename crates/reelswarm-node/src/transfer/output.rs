@@ -88,10 +88,17 @@ impl Transfers {
         }
         let (lease, space_requests) = self.reserve_output(file_id, info.size_bytes, &path).await?;
         // The reservation may have waited for an eviction.
-        volume.check_mounted(&path).await?;
+        let mount_point = volume.check_mounted(&path).await?;
         // The blocking job owns the claim, so a cancellation cannot leave a staging that nobody cleans up.
         run_blocking(move || {
-            let request = OutputRequest { file_id, file_key: &file_key, layout, kind, path: &path };
+            let request = OutputRequest {
+                file_id,
+                file_key: &file_key,
+                layout,
+                kind,
+                path: &path,
+                mount_point: mount_point.as_deref(),
+            };
             let copy = claim.ensure_staging(context.outputs.store(), request)?;
             let _allocation = copy.take_allocation();
             let output = LeasedOutput {

@@ -85,9 +85,8 @@ impl Content {
 }
 
 impl StagedOutput {
-    /// Creates `staging` and its content. `path` is a result of [`resolve_output_path`].
+    /// Creates the content in the empty `staging`. `path` is a result of [`resolve_output_path`].
     pub(crate) fn create(path: &Path, staging: StagingDirectory, kind: ShareKind, size_bytes: u64) -> Result<Self> {
-        staging.create().add_context("create a staging directory in", path.parent().unwrap_or(path))?;
         // The staged content has another name, so the volume would otherwise refuse this one after the download.
         let probe_path = staging.0.join(path.file_name().unwrap_or_default());
         explain_refusal(File::create_new(&probe_path).map(drop), "stage", path)?;

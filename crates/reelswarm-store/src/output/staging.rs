@@ -1,16 +1,17 @@
 //! The hidden directory beside an output path in which the output is staged, and the move of its content to that path.
 
 use std::collections::{HashSet, VecDeque};
-use std::fs::{self, DirBuilder, File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use reelswarm_crypto::ShareKind;
+use rustix::fs::{Mode, OFlags};
 
 use super::reservation::{Reservation, is_empty, remove_empty};
-use crate::error::allow_missing;
+use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::{move_without_replacing, sync_parent_directory};
 use crate::system_names::is_excluded_name;
 
@@ -31,8 +32,16 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct StagingDirectory(pub PathBuf);
 
 impl StagingDirectory {
-    pub fn create(&self) -> io::Result<()> {
-        DirBuilder::new().mode(0o700).create(&self.0)
+    /// Fails unless a volume is mounted at `mount_point`. The parent is opened before that check, so a later unmount
+    /// cannot redirect the creation to the bare mount point. No path below this directory resolves there either.
+    pub fn create(&self, mount_point: &Path, output_path: &Path) -> Result<()> {
+        let (parent_path, name) = self.0.parent().zip(self.0.file_name()).expect("a staging has a parent and a name");
+        let parent = rustix::fs::open(parent_path, OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+        if !reelswarm_sys::is_mounted(mount_point) {
+            return Err(StoreError::VolumeUnmounted { path: output_path.to_owned() });
+        }
+        let result = parent.and_then(|parent| rustix::fs::mkdirat(parent, name, Mode::RWXU));
+        result.map_err(io::Error::from).add_context("create a staging directory in", parent_path)
     }
 
     pub fn content_path(&self) -> PathBuf {

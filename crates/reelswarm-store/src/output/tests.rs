@@ -35,6 +35,7 @@ impl TestOutput {
     fn create(path: impl AsRef<Path>, kind: ShareKind, size_bytes: u64) -> Result<Self> {
         let (path, directory) = resolve_output_path(path.as_ref())?;
         let staging = StagingDirectory(directory.join(format!("{STAGING_PREFIX}{}", rand::random::<u64>())));
+        staging.create(Path::new("/"), &path)?;
         StagedOutput::create(&path, staging, kind, size_bytes).map(Self)
     }
 

@@ -428,6 +428,7 @@ fn measurement_counts_copies_and_outputs_until_they_are_gone() {
     assert!(fixture.store.measure_output_volume(&output_path).unwrap().is_none());
     let (directory, kind) = (output_path.parent().unwrap(), reelswarm_crypto::ShareKind::File);
     let staging = output::StagingDirectory(directory.join("staging"));
+    staging.create(Path::new("/"), &output_path).unwrap();
     let output =
         fixture.store.allocate_output(directory, || StagedOutput::create(&output_path, staging, kind, 3)).unwrap();
     output.0.write_at(0, b"123").unwrap();

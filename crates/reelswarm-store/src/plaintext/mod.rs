@@ -49,6 +49,8 @@ pub struct OutputRequest<'a> {
     pub layout: PieceLayout,
     pub kind: ShareKind,
     pub path: &'a Path,
+    /// Where the caller has found the volume of `path` mounted. Defaults to the present mount point.
+    pub mount_point: Option<&'a Path>,
 }
 
 /// A staged output, which may be closed.
@@ -143,14 +145,15 @@ impl OutputStore {
 
     /// Stages an output whose space the caller has reserved. Fails if its path exists.
     pub fn create_staging(&self, request: OutputRequest) -> Result<(Staging, Arc<PlaintextCopy>)> {
-        let OutputRequest { file_id, file_key, layout, kind, path: requested_path } = request;
+        let OutputRequest { file_id, file_key, layout, kind, path: requested_path, mount_point } = request;
         let (path, directory) = resolve_output_path(requested_path)?;
         if kind == ShareKind::File && requested_path.as_os_str().as_bytes().ends_with(b"/") {
             return Err(StoreError::OutputNamesDirectory { path: requested_path.to_owned() });
         }
         self.remove_unrecorded_stagings(&directory);
         let canonical_directory = fs::canonicalize(&directory).add_context("resolve", &directory)?;
-        let mount_point = find_mount_point(&canonical_directory).add_context("inspect", &directory)?;
+        let mount_point = mount_point.map_or_else(|| find_mount_point(&canonical_directory), Ok);
+        let mount_point = mount_point.add_context("inspect", &directory)?;
         let [output_path, mount_point] = [&path, mount_point].map(|path| path.as_os_str().as_bytes().to_vec().into());
         let suffix = format!("{:016x}", rand::random::<u64>());
         let (size_bytes, staging_name) = (layout.size_bytes(), format!("{}{suffix}", self.staging_prefix));
@@ -163,7 +166,12 @@ impl OutputStore {
         let _ = create_file(&self.get_header_path(&record_path), &record, 0o600);
         self.staging_names.lock().insert(header.staging_name.clone());
         let staging = Staging { file_id, header: header.clone(), record_path: record_path.clone() };
-        let create_output = || StagedOutput::create(&path, header.get_staging_directory(), kind, size_bytes);
+        let staging_directory = header.get_staging_directory();
+        staging_directory.create(header.mount_point(), &path).inspect_err(|error| match error {
+            StoreError::VolumeUnmounted { .. } => drop(self.delete_staging_record(&staging)),
+            _ => drop(self.remove_staging(&staging)),
+        })?;
+        let create_output = || StagedOutput::create(&path, staging_directory, kind, size_bytes);
         let output = self.pieces.allocate_output(&directory, create_output);
         let allocation = output.inspect_err(|_| drop(self.remove_staging(&staging)))?;
         let (content, volume_access) = (Content::Staged(allocation.0.clone()), self.volume_access.clone());
@@ -202,6 +210,10 @@ impl OutputStore {
         // Power loss must not bring the directory back without its record.
         allow_missing(sync_parent_directory(&directory.0)).add_context("remove", &directory.0)?;
         staging.check_mounted()?;
+        self.delete_staging_record(staging)
+    }
+
+    fn delete_staging_record(&self, staging: &Staging) -> Result<()> {
         self.staging_names.lock().remove(&staging.header.staging_name);
         // The next start deletes a header that stays.
         let _ = fs::remove_file(self.get_header_path(&staging.record_path));

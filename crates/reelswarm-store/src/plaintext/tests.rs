@@ -62,7 +62,14 @@ impl Fixture {
     fn create_staging(&self, store: &OutputStore) -> (Staging, Arc<PlaintextCopy>) {
         let (file_key, path) = (&self.file_key, &self.get_output_path());
         store
-            .create_staging(OutputRequest { file_id: FILE_ID, file_key, layout: self.layout, kind: self.kind, path })
+            .create_staging(OutputRequest {
+                file_id: FILE_ID,
+                file_key,
+                layout: self.layout,
+                kind: self.kind,
+                path,
+                mount_point: None,
+            })
             .unwrap()
     }
 
@@ -174,6 +181,17 @@ fn resumed_staging_publishes_only_pieces_that_were_read_back_intact() {
         copy.publish(fixture.digest, &Default::default(), || Ok(())).unwrap();
         assert!(fs::read(get_large_file(&fixture.get_output_path(), fixture.kind)).unwrap() == generate_bytes(100_000));
     }
+}
+
+#[test]
+fn staging_is_not_created_on_a_bare_mount_point() {
+    let fixture = Fixture::new(ShareKind::File);
+    let (file_key, layout, kind, path) = (&fixture.file_key, fixture.layout, fixture.kind, &fixture.get_output_path());
+    let request = OutputRequest { file_id: FILE_ID, file_key, layout, kind, path, mount_point: path.parent() };
+    let result = fixture.open_store().0.create_staging(request);
+    assert!(matches!(result, Err(StoreError::VolumeUnmounted { .. })));
+    assert!(fixture.list_output_names().is_empty());
+    assert!(fixture.open_store().1.is_empty());
 }
 
 #[test]

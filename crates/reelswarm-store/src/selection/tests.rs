@@ -68,7 +68,17 @@ impl Fixture {
                 .unwrap();
         let (file_id, file_key) = (FileId::from_bytes([1; _]), &FileKey::from_secret([2; _]));
         let (layout, path) = (PieceLayout::new(selection.size_bytes()).unwrap(), &self.get_output_path());
-        store.create_staging(OutputRequest { file_id, file_key, layout, kind: ShareKind::Directory, path }).unwrap().1
+        store
+            .create_staging(OutputRequest {
+                file_id,
+                file_key,
+                layout,
+                kind: ShareKind::Directory,
+                path,
+                mount_point: None,
+            })
+            .unwrap()
+            .1
     }
 
     /// Returns the number of chunks that it has written.
