@@ -26,6 +26,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [CPU time per piece](cpu-per-piece.md)
 - [TLS or sendfile on lanes](bulk-transport.md)
 - [Writing each byte once](write-once.md)
+- [Reading back during the transfer](read-back.md)
 - [What a fetcher stores](fetcher-storage.md)
 - [The disk format of a stored copy](piece-store.md)
 - [Large files, the page cache and directories](large-files.md)
