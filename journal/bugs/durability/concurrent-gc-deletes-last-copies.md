@@ -13,7 +13,7 @@ time, lost 17 to 24 of 24 files.
 
 ## Fix
 
-`gc` asks only the devices that the log lists with a pin of that file.
+`gc` asks only the devices that the log lists with a pin of that file. That [was not enough](gc-trusts-released-pin.md).
 
 ## Test
 

@@ -24,9 +24,10 @@ pub(crate) use self::maintenance::{ScrubProgress, start_maintenance};
 pub use self::outputs::Outputs;
 pub use self::storage::CopyLease;
 pub(crate) use self::storage::convert_usage;
+pub(crate) use self::survey::CopyRequirement;
 pub use self::views::{DrainStatus, ScrubReport};
 use crate::replica::ReplicaHandle;
-use crate::rpc::{QueryCopies, RpcClient, RpcRouter};
+use crate::rpc::{QueryCopies, QueryPins, RpcClient, RpcRouter};
 
 /// The sealed copies of this device: their space, their integrity, and the health of their store.
 #[derive(Clone)]
@@ -76,6 +77,11 @@ impl Copies {
     }
 
     pub(crate) fn add_handlers(&self, router: &mut RpcRouter) {
-        router.add_handler(self, async |copies, _, QueryCopies(file_ids)| Ok(copies.check_held_copies(file_ids).await));
+        router.add_handler(self, async |copies, _, QueryCopies(file_ids)| {
+            Ok(copies.check_held_copies(file_ids, CopyRequirement::SeededOrPinned).await)
+        });
+        router.add_handler(self, async |copies, _, QueryPins(file_ids)| {
+            Ok(copies.check_held_copies(file_ids, CopyRequirement::Pinned).await)
+        });
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::check::is_kept;
 use crate::blocking::run_blocking;
-use crate::copies::{Copies, Outputs};
+use crate::copies::{Copies, CopyRequirement, Outputs};
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
 use crate::rpc::RpcClient;
@@ -169,7 +169,7 @@ impl CacheReview {
         let answered_ids = files.iter().filter(|file| !is_unconfirmed(file, &answering_ids)).map(|file| file.file_id);
         let excluded_ids = BTreeSet::from([self.replica.device_id()]);
         let survey =
-            self.copies.survey_holders(answered_ids.collect(), &excluded_ids, 1, |holding| holding.is_pinned).await;
+            self.copies.survey_holders(answered_ids.collect(), &excluded_ids, 1, CopyRequirement::Pinned).await;
         let missing_ids = BTreeSet::from_iter(survey.unconfirmed_ids);
         files.retain(|file| is_unconfirmed(file, &answering_ids) || missing_ids.contains(&file.file_id));
         files.iter().map(|file| file.file_id).collect()

@@ -18,6 +18,7 @@ use super::dialer::Dialer;
 use super::loss_reports::{release_inaccessible_pin, report_loss};
 use super::{HeldFile, Retention, is_retracted_file};
 use crate::blocking::run_blocking;
+use crate::copies::CopyRequirement;
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
 use crate::rpc::{RetentionRequest, run_commit, run_step};
@@ -193,7 +194,7 @@ pub(super) async fn receive_copy(
     let is_intact = if should_reread || first_index < layout.piece_count() {
         retention.copies.reread_copy(file_id).await
     } else {
-        retention.copies.check_held_copies(vec![file_id]).await == [true]
+        retention.copies.check_held_copies(vec![file_id], CopyRequirement::SeededOrPinned).await == [true]
     };
     if !is_intact {
         return Err(NodeError::other(format!("the stored copy of {file_id} is damaged")));

@@ -111,6 +111,7 @@ define_messages! {
     AnnounceRemoval(request: AnnounceRemoval),
     QueryWitness(request: QueryWitness),
     FindSite(request: FindSite),
+    QueryPins(request: QueryPins),
 }
 
 impl Record for GuestMessage {
@@ -184,6 +185,16 @@ impl Request for QueryCopies {
     fn encode_refusal(error: NodeError) -> Vec<u8> {
         Ping::encode_refusal(error)
     }
+}
+
+/// As [`QueryCopies`], but a copy without a pin does not count.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryPins(pub Vec<FileId>);
+
+impl Request for QueryPins {
+    type Reply = Vec<bool>;
+    const REPLY_TYPE_NAME: &'static str = QueryCopies::REPLY_TYPE_NAME;
+    const ACCESS: Access = QueryCopies::ACCESS;
 }
 
 #[derive(Serialize, Deserialize)]

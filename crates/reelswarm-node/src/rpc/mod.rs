@@ -13,7 +13,7 @@ mod survey;
 
 pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
 pub(crate) use self::messages::{
-    AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryHealth, QueryInventory,
+    AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryHealth, QueryInventory, QueryPins,
     QueryReinstatement, QueryWitness, ReportInventory, Request, RetentionRequest, TokenSecret,
 };
 #[cfg(test)]
