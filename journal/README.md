@@ -10,6 +10,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Measuring a crowd on a studio's network](studio-instruments.md)
 - [The crowd scheduler](crowd-scheduler.md)
 - [One scheduler for each device](device-scheduler.md)
+- [One budget for each site link](site-link-budget.md)
+- [The queue of a home uplink](home-uplink.md)
 - [Priorities under contention](contention.md)
 - [Slow uplinks in a crowd](uneven-crowds.md)
 - [Zones below the site](zones.md)

@@ -3,8 +3,134 @@
 ## Problem
 
 Weights and pauses compared only the files of one device. Behind a site link of half a machine's rate, a cut of priority 10 took 3.3 to 4.5 times its
-bound beside four single fetches of priority 0, and 1.9 to 3.9 beside four second copies. Alone it took 1.16.
+bound beside four single fetches of priority 0, and 1.9 to 3.9 beside four second copies. Alone it took 1.16. Nothing could cap a site's link either.
 
-## Choice
+One device of each site now allocates its link, as [the protocol](../docs/protocol.md#the-budget-of-a-sites-link) describes. The hard part was not the
+division. It was to know whether the site's link is the bottleneck at all.
 
-One device of each site allocates its link, as [the protocol](../docs/protocol.md#the-budget-of-a-sites-link) describes.
+## Cases
+
+Two sites, 20 ms apart, with ten fetchers of the cut and 72 MB unless stated. A cell has the cut's last fetcher over its bound, then the last of the other
+files over theirs, which is all bytes on the link, or one file on a node's link if that takes longer. The first seven cases should give the link to the cut.
+In the last three it is wide, and nothing should change.
+
+| Case | Site link | Other files |
+|---|---|---|
+| Fetches, copies | 30 Mbit/s with a queue of 52 ms; nodes have 60 | Four, fetched with priority 0 or only shared |
+| Deep, shallow | A queue of 210 or 5 ms | Four fetches |
+| Twice | 40 Mbit/s; nodes have 20 | Six fetches |
+| Late cut, late others | As the first | They start 10 s before the cut, or 8 s after it |
+| Wide, wide and late | 400 Mbit/s; nodes have 20 | Four fetches, from the start or 8 s later |
+| Members | 4 Gbit/s; nodes have 200, and the cut 600 MB | Two second copies from members of the crowd, 8 s later |
+
+## The two designs
+
+Simulated, means of seeds 201 to 203, on which nothing was tuned. The first design needs no message: every sender of a class up to priority 0 paces
+itself for a delay of 10 ms, with the controller of the [home uplink](home-uplink.md). It got one attempt and no tuning.
+
+| Case | `8964bde` | Delay targets by class | **Allocator** |
+|---|---|---|---|
+| Fetches | 3.87 / 1.05 | 1.35 / 1.19 | 1.15 / 1.06 |
+| Copies | 4.51 / 1.05 | 1.35 / 1.22 | 1.21 / 1.08 |
+| Deep | 2.12 / 1.01 | 1.20 / 2.24 | 1.15 / 1.05 |
+| Shallow | 2.72 / 1.05 | 1.33 / 1.08 | 1.26 / 1.08 |
+| Twice | 2.17 / 1.06 | 1.10 / 1.52 | 1.08 / 1.13 |
+| Late cut | 4.17 / 1.04 | **1.22** / 1.34 | 1.53 / 1.09 |
+| Late others | 3.55 / 1.04 | 1.14 / 1.27 | 1.14 / 1.07 |
+| Wide | 1.07 / 1.02 | 1.06 / 2.54 | 1.06 / 1.18 |
+| Wide and late | 1.06 / 1.02 | 1.06 / 2.55 | 1.07 / 1.07 |
+| Members | 1.13 / 2.07 | 1.13 / 2.09 | 1.13 / 2.09 |
+
+Delay targets protect the cut nearly as well, and better when it starts late, since the queue is already short. But a sender cannot know that its class is the
+highest on the link, so every ordinary fetch pays for a cut that may not exist. They also order only two classes, and cannot enforce a limit.
+
+Real daemons in namespaces, one run of each on a shared host, with seeds that were drawn at random. A cell has the cut's last fetcher.
+
+| Other files; queue of the link | `8964bde` | First version | With the changes below |
+|---|---|---|---|
+| Fetches; 192 KiB | 4.52 | 1.33 | Not run |
+| Copies; 192 KiB | 1.85 to 3.92, in three earlier runs | 1.33 | 1.23 |
+| Copies; 24 KiB | | 1.31 | 1.19 |
+| Copies; 768 KiB | | | 1.22 |
+
+## Finding the bottleneck
+
+Each row is one version of the allocator, on tuning seeds. The simulator's queues were corrected between the rows marked 1 and 2, so compare only within a mark.
+
+| | Rule for the lower classes | Fetches | Twice, shallow | Wide | Members |
+|---|---|---|---|---|---|
+| 1 | Halve while three quarters of all devices see delay, else grow by a quarter | 1.39 / 1.30 | 1.09 / 1.25 | 1.08 / **2.21** | |
+| 1 | No delay: the peak total minus the peak of the highest class, with probes | 1.48 / 1.32 | 1.10 / 1.28 | 1.09 / 1.59 | |
+| 1 | That, only while the lower classes see delay themselves | 1.69 / 1.16 | **1.70** / 1.11 | 1.08 / 1.03 | |
+| 2 | None | 3.04 / 1.17 | 2.32 / 1.08 | 1.07 / 1.02 | 1.15 / 1.89 |
+| 2 | Halve while the lower classes see delay | 1.44 / 1.34 | 1.31 / 1.19 | 1.07 / 1.68 | 1.08 / **3.13** |
+| 2 | The peaks, for 10 s after such delay | 1.47 / 1.34 | 1.27 / 1.15 | 1.07 / 1.06 | 1.14 / 1.90 |
+| 2 | An experiment: yield, then take the earlier total minus the highest class. With smaller windows and the rule for late claims | 1.23 / 1.09 | 1.14 / 1.22 | 1.11 / 2.02 | 1.14 / 2.64 |
+
+- **Every transfer sees delay.** The first guess was that delay common to most devices means a full site link. But each transfer fills some link, and the pieces
+  of a sharer waited 1.5 s at its own uplink of 20 Mbit/s.
+- **Peaks are noise.** At the sender, claims arrive in bursts: a link of 30 Mbit/s showed a peak of 44. Averages of three rounds at the moment of congestion replaced them.
+- **Throughput alone is slow.** Without the delay as a trigger, the lower classes on a wide gigabit link had a third of their rate after 10 s.
+- **A throttled flow measures nothing.** At 1/256 of the link it gets a piece every 6 s, so an old verdict stays. Treating silence as "no delay" raised Deep from 1.14 to 1.34.
+
+The experiment won, and these changes each removed one of its costs:
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The rate of the highest class is learned while it is alone, so later flows need no experiment | Generated flat studios, median of the other shares' `saved`, three seeds. Without a budget: 1.1, 1.8, 2.2 | 1.3, 2.4, 3.2 | 1.1, 1.8, 2.9 |
+| That rate outlasts an experiment, in which the others' pieces still fill the link | Late others | 1.44 | 1.17 |
+| The lower classes yield only what the highest could use by tripling | A crowd beside one urgent fetch that can use 4% of the link | 1.29, 1.61 | 1.03, 1.03 |
+| Congestion starts at a third of the devices, not over half, which saves a round | Fetches; shallow | 1.25; 1.26 | 1.19; 1.20 |
+
+## Late claims
+
+A claim whose lane waited for a retransmission was released after three times the mean latency. But its peer then got no claim until the late piece arrived, and
+the sharer was often the only source. That, and not the timeout, is how one piece could hold a fetch.
+
+| Rule | Fetches; copies | `dozen-limited-pairs`, last |
+|---|---|---|
+| None | 1.37; 1.44 | 1.27 |
+| A claim is late once it is overtaken and its peer is idle; every remote peer may have two claims | 1.39; 1.24 | 1.33 |
+| **Only a remote source may** | | 1.26 |
+
+Ignoring all overtaken claims, so that a stuck lane never slows its peer, added load: real daemons went from 1.21 to 1.31 and from 1.33 to 1.78, in one run each.
+
+## What failed
+
+- **Smaller import windows.** Eight importers keep 80 to 250 pieces in flight on a link that holds four, and the real sharer's interface sends 1.4 to 1.6 copies. Shrinking the
+  window with the latency gave 1.05 instead of 1.07 for the cut alone, but cannot tell congestion from random loss. It cost `ethernet-lossy` 0.07, and one variant left fetches on a lossy path unfinished.
+  So the number of lanes falls only for the classes that are paced.
+- **Tuning against the simulator's losses.** It let large batches pass a full queue and dropped small ones for ever, which gave the cut alone 1.6 where real daemons had 1.16.
+  Several window rules were tried against that artefact before a trace showed it.
+- **More weight for second copies** (a quarter, or 1 beside single fetches) did not shorten their time to `saved` in `peak-hour`.
+
+## Cost elsewhere
+
+`bench.simulate`, means of seeds 201 to 203, `8964bde` and then the present swarm with its other changes. Eleven scenarios have a p50 within 0.025 of before, apart from
+`ethernet-single-lossy`, which the [home uplink](home-uplink.md) explains. The last fetcher of `dozen-working-day` went from 1.15 to 1.18.
+In `peak-hour`, whose site links are full and whose files all have priority 0, second copies now yield: their `saved` went from 3.4 to 4.3 at the median and from 10 to 17 at p95,
+and the crowd gained nothing.
+
+## Limits of devices
+
+`wan_rate_limit` delayed a piece after it had arrived, and each source sent six at once: 2.1 times the limit over 5 s. The same pacers now delay the claims, and
+`tests/scenarios/sites` requires 1.1. The transport's limiter stays for uploads, and for peers that send unasked.
+
+## Site entries
+
+- A change is never compacted, because earlier releases keep unknown kinds and the sets must match. Each network has its own owner, so two admins who add networks at once lose nothing.
+- A site has one limit, which each command replaces. A base limit beside a scheduled one was rejected, because it is unclear which of them `unlimited` ends.
+- The time zones are built in, so a container without them agrees with the other devices. A zone that a device does not know counts as always active.
+- `join` asks the inviter for its site before it redeems the token, so a failure leaves the token usable.
+- Networks are separate from the published site of a device, so a visiting laptop can later route by them without writing an entry.
+
+## What remains
+
+- A cut that starts on a busy link loses about 8 s, while the others' pieces drain. Other files that are running when it starts on a wide link lose up to 10 s, once.
+- Small urgent fetches, one every 4 s, cost a crowd on a narrow link 1.3 to 1.4 of a bound that includes them, since each one restarts the experiment.
+- A second copy on a member of the crowd gets a sixteenth of its downlink, and took 9 times its bound on separate machines, as before. That needs another choice of replica.
+- The allocator trusts reports, and devices trust grants. One false `Playback` flow slowed a limited site four times, and a false allocator can slow its site to one piece in 8 s for each flow.
+- Playback in a crowd still stalls. With 30 machines at 60 Mbit/s and one run each, the longest stall was 3.0 s with the first version and 5.1 s later, when the crowd's p99 also rose
+  from 1.25 to 1.53 beside viewers. A likely cause is that the allocator takes the fetchers of the viewer's own file for a lower class. Giving each viewer one slot of its own at every sender,
+  before any suggestion, gave 7.0 s and was dropped.
+- Windows were not changed to cover a pause of the process.
