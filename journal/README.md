@@ -25,6 +25,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## The data path
 
 - [Passes over the bytes, and wakeups](data-path.md)
+- [The processor time of a piece, and crowds at 10 Gbit/s](piece-path.md)
 - [CPU time per piece](cpu-per-piece.md)
 - [TLS or sendfile on lanes](bulk-transport.md)
 - [Writing each byte once](write-once.md)
