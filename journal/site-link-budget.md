@@ -130,7 +130,13 @@ and the crowd gained nothing.
 - Small urgent fetches, one every 4 s, cost a crowd on a narrow link 1.3 to 1.4 of a bound that includes them, since each one restarts the experiment.
 - A second copy on a member of the crowd gets a sixteenth of its downlink, and took 9 times its bound on separate machines, as before. That needs another choice of replica.
 - The allocator trusts reports, and devices trust grants. One false `Playback` flow slowed a limited site four times, and a false allocator can slow its site to one piece in 8 s for each flow.
-- Playback in a crowd still stalls. With 30 machines at 60 Mbit/s and one run each, the longest stall was 3.0 s with the first version and 5.1 s later, when the crowd's p99 also rose
-  from 1.25 to 1.53 beside viewers. A likely cause is that the allocator takes the fetchers of the viewer's own file for a lower class. Giving each viewer one slot of its own at every sender,
-  before any suggestion, gave 7.0 s and was dropped.
+- Playback in a crowd still stalls, and the cause was not traced. `bench.playback` with 30 machines at 60 Mbit/s, 150 MB and seed 1 varies too much to rank the attempts:
+
+  | Build | Longest stall, s | The crowd's p99 without and with viewers |
+  |---|---|---|
+  | `8964bde` | 5.3 | 1.18, 1.26 |
+  | With the budget, three versions | 3.0; 5.1; 4.1 | 1.24, 1.25; 1.25, 1.53; 1.16, 1.21 |
+  | Dropped: each viewer has one slot of its own at every sender, before any suggestion | 7.0 | 1.20, 1.43 |
+  | Dropped: the allocator gives all flows of a file its highest class, so that fetchers never yield to their viewers | 3.9 | 1.19, 1.68 |
+
 - Windows were not changed to cover a pause of the process.
