@@ -57,9 +57,13 @@ impl ContentStream {
     /// An error closes the connection before the announced length.
     async fn read_chunk(mut self) -> Result<Option<(Bytes, Self)>, NodeError> {
         let Some(reader) = self.reader.as_mut().filter(|_| !self.offsets.is_empty()) else { return Ok(None) };
-        let bytes = self.grant.run_until_ended(reader.read_chunk(self.offsets.clone())).await.inspect_err(|error| {
+        let result = self.grant.run_until_ended(reader.read_chunk(self.offsets.clone())).await;
+        if let Err(error) = &result {
             tracing::warn!(file_id = %self.grant.media.file_id, reason = ?error.message, "playback ended");
-        })?;
+            // hyper flushes when the body is pending, and drops its buffer at an error. That buffer may hold the status line.
+            tokio::task::yield_now().await;
+        }
+        let bytes = result?;
         self.offsets.start += bytes.len() as u64;
         Ok(Some((bytes, self)))
     }
