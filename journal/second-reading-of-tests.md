@@ -93,3 +93,10 @@ A tester who wrote none of them read each change of an existing assertion, oracl
 | The year's `is_removal_safe` | Needs the product's `has_removal_quorum` instead of any answer | Right: it models the command, and is no oracle. The year attempts fewer removals in a minority |
 | `heap_pool_stays_within_its_limits` | The same assertions, with a limit of 16 MiB and a second pool of 48 MiB | The bound on idle memory has doubled from 32 MiB, by design. The test of the slabs allows 4 MiB of slack |
 | The store's other unit tests, `share_path`, the replica's test harness | New signatures; a wait for the entry; an assertion about notifications | As strict or stricter |
+
+## Later changes
+
+| Test | Change | Verdict |
+|---|---|---|
+| `outputs/final_read_back_shows_progress` | It forces the final read by a change of the mode, instead of relying on reads that pause | As strict: the expectations are unchanged, and the phase is still observed on a slow drive |
+| Two tests in `tests/browser/test_decisions.py` | They select a checkbox by role and name, because the card of sites has rows with the same labels | No second reading. No assertion changed |

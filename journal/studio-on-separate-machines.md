@@ -48,3 +48,35 @@ The last three columns are medians up to the class's 90%. The first piece arrive
 - **The segments were no bottleneck for standard machines,** not even at `8964bde`: each has up to three paths of five standard links. So this run tests rate classes, but hardly zones.
   A run that is to test them needs about one fast link for each segment in all.
 - **CPU per byte did not fall at 12 MB/s,** where a core is a tenth busy and each piece wakes its threads anew.
+
+The simulator reproduced the fall in the distant site, and `a3208c6` removes two of its causes ([roles](roles-by-outcome.md)). `0427f7c` keeps reading beside a slow
+sync ([read-back](read-back.md)). Neither has run in this studio.
+
+## 16 machines at 1 Gbit/s
+
+`machines-16 --size-mb 10000 --node-mbit-s 1000 --without fast disks switches others kills sleepers`, alternating `470b058` and `8964bde`, each in a new group. The machines have
+8 cores, in three sites 65 to 135 ms apart. Five each have disks of 2,000, 500 and 250 MB/s in each direction, and 13 fetch. **The limit** is 80 s at the nominal rate.
+Every output that appeared matched its source. Seed 1002 has no result for either build, because its source was ready a second after the scheduled start.
+
+| p50 / last over 80 s | `8964bde`, seed 1001 | Seed 1003 | `470b058`, seed 1001 | Seed 1003 |
+|---|---|---|---|---|
+| Last piece, all disks | 1.08 / 1.09 | 1.10 / 1.21 | 1.10 / 1.24 | 1.11 / 1.19 |
+| Output, 2,000 MB/s | 1.12 / 1.14 | 1.16 / 1.16 | 1.11 / 1.24 | 1.11 / 1.11 |
+| Output, 500 MB/s | 1.32 / 1.34 | 1.38 / 1.46 | 1.10 / 1.13 | 1.14 / 1.19 |
+| Output, 250 MB/s | 1.58 / 1.58 | 1.60 / 1.60 | 1.10 / 1.12, and one unfinished | 1.11 / 1.16 |
+| `saved` | 1.57 | 1.61 | 1.10 | 1.12 |
+| The median fetcher's CPU s/GB; peak RSS, MB | 4.5; 80 | 5.1; 82 | 5.8; 125 | 5.4; 123 |
+| Copies on the sharer's interface | 1.19 | 1.17 | 1.29 | 1.20 |
+
+- **The read-back has left the critical path.** Each output appeared within 0.4 s of its last piece, on every disk. At `8964bde` that took 5, 20 and 40 s.
+- **The target of 1.06 is missed, because the last piece arrives at 1.10.** In this topology `8964bde` had it at 1.08 to 1.10, against 1.04 in [two sites](full-size-run.md#the-read-back-at-1-gbits).
+  Plain TCP was not measured here. The sharer's interface counts up to 150 MB/s on a link of 125, so it probably retransmits a fifth of what it sends.
+- **The last piece came about 0.02 later than with `8964bde` in both pairs, and the daemon used 7 to 27% more processor time.** Two pairs cannot tell that from noise, and the cause is not known.
+- **The last machines lost processor time to other tenants:** 28% for the one at 1.19, 32% for the one at 1.24, and a third for the one that had 93% when the sampling ended at 1.35. No machine with under 10% was later than 1.13.
+
+## What to do next
+
+1. Find why the sharer overruns its uplink, and measure plain TCP beside it.
+2. Profile a member on an idle machine at 1 Gbit/s, against `8964bde`.
+3. Choose replicas by rate and idleness.
+4. Repeat the studio with narrower segments, and with at least 400 fetchers.

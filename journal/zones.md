@@ -95,6 +95,28 @@ Ten generated studios (`studio-60`, seeds 1000 to 1009) combine zones, rates and
 | Behind a narrow site link | 1.16, 1.34 | **1.21, 1.39** |
 | VPN | 1.18, 1.79 | **1.29**, 1.76 |
 
+### Alternating runs
+
+Zones, rate classes and the budget together: `bench.studio.run` on 32 cores, with the five cases side by side. Cells are p50 / last. No output differed.
+
+| Case | Build | Seed 2001 | 2002 | 2003 |
+|---|---|---|---|---|
+| `switches` | `8964bde` | 3.05 / 3.22 | 3.10 / 3.39 | 2.95 / 3.34 |
+| | `7511c10` | 1.33 / 1.37 | 1.20 / 1.22 | 1.56 / 1.60 |
+| `fast-10x`, the fast machines | `8964bde` | 10.32 / 10.46 | 9.28 / 10.48 | 10.21 / 10.34 |
+| | `7511c10` | 1.26 / 1.59 | 1.28 / 1.40 | 3.00 / 3.13 |
+| The others | `8964bde` | 1.07 / 1.11 | 1.07 / 1.12 | 1.07 / 1.11 |
+| | `7511c10` | 1.06 / 1.09 | 1.06 / 1.09 | 1.07 / 1.09 |
+| `narrow` | `8964bde` | 3.61 / 3.86 | 4.96 / 5.11 | 4.68 / 5.46 |
+| | `7511c10` | 1.23 / 1.23 | 1.18 / 1.19 | 1.36 / 1.36 |
+| `limit-lan` | `8964bde` | 3.45 / 3.51 | 2.92 / 3.23 | 3.42 / 3.44 |
+| | `7511c10` | 1.20 / 1.20, and not `saved` after 160 s | 1.16 / 1.17 | 1.21 / 1.25 |
+| `flat-sites`, on cores that were 78 to 90% busy | `8964bde` | 1.14 / 1.15 | 1.17 / 1.18 | 1.15 / 1.16 |
+| | `7511c10` | 1.13 / 1.13 | 1.16 / 1.17 | 1.27 / 1.32 |
+
+In the last run of `7511c10`, the cores waited 998 s for the host; in that of `8964bde` 107 s, and otherwise at most 18 s. The unsaved cut probably had a limited machine as its replica, but no log was kept.
+With half of the machines behind firewalls, two seeds on a busy host ended at 1.5 to 2.7 (three runs), against 1.8 and 2.6: roles still ignore who accepts connections.
+
 ## What remains
 
 - **Learning costs 3 to 6 s,** which is why short first transfers miss. Real daemons need more rounds than the simulator.
