@@ -34,6 +34,9 @@ The critical path is in bold. The first run passed, and the second found three f
 Tests of daemons mostly wait. With one for every two cores in each of `rust` and `scenarios`, they use about a third of the
 machine. Stages that only compute run at `nice 19`. Four scripts at a time need 880 s, and 12 took 326 s.
 
+On 32 idle cores, a fresh clone of `c2e5dce` passed in **578 s**, with the Debian packages and the registry cache in place. Its critical path is `build` (119 s),
+`releases` (211 s) and `scenarios` (248 s).
+
 ## Options
 
 | Option | Result | |
@@ -70,5 +73,5 @@ Loop devices need no lock: `losetup --find` retries, and the kernel adds devices
 
 ## What remains
 
-- No run had 32 idle cores, and only the short stages ran on 2. From the processor times, 2 cores need about an hour.
+- Only the short stages ran on 2 cores. From the processor times, 2 cores need about an hour.
 - The simulator cases of `bench` run one after another. Two of them take 197 s of its 250 s.
