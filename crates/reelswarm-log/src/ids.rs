@@ -56,6 +56,11 @@ define_digest_newtype! {
 }
 
 define_digest_newtype! {
+    /// The ID of the entry that created the project.
+    ProjectId
+}
+
+define_digest_newtype! {
     /// The hash of an invitation token.
     TokenId
 }

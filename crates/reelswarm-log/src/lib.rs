@@ -34,6 +34,7 @@ mod ranges;
 mod register;
 mod retractions;
 mod shards;
+mod share_extensions;
 mod sites;
 mod snapshot;
 mod unconfirmed;
@@ -43,7 +44,7 @@ mod version_link;
 mod versions;
 mod withholding;
 
-pub use author::registers::FIRST_MACHINE_VERSION;
+pub use author::registers::{FIRST_MACHINE_VERSION, RELEASE_LEVEL};
 pub use author::{Author, create_group};
 pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
@@ -53,7 +54,7 @@ pub use file_changes::FileChange;
 pub use file_record::MAX_FILE_RECORD_BYTES;
 pub use files::FileState;
 pub use fold::{InsertOutcome, Log, LogChange};
-pub use ids::{EntryId, FileRef, GroupId, MachineId, MemberId, TokenId};
+pub use ids::{EntryId, FileRef, GroupId, MachineId, MemberId, ProjectId, TokenId};
 pub use key_holders::{KeyHolderIndex, KeyHolderSet};
 pub use keyring::Keyring;
 pub use limits::*;
@@ -63,6 +64,7 @@ pub use payload::{
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
+pub use share_extensions::{ProjectScope, Recipient, ShareExtension, wrap_extensions};
 pub use sites::{MINUTES_PER_DAY, SiteAction, SiteChange, SiteLimit, Sites, WeeklySchedule};
 pub use snapshot::{FileMatch, FileSnapshot, are_names_equivalent};
 pub use unconfirmed::{Effect, UnconfirmedEffect};

@@ -96,6 +96,12 @@ impl Log {
         self.machine_ids.get(&device_id).map(|register| register.value)
     }
 
+    /// Returns the highest [`RELEASE_LEVEL`](crate::RELEASE_LEVEL) with which the device has run; a rollback does not lower it.
+    /// Returns 0 until its daemon has first caught up.
+    pub fn get_release_level(&self, device_id: DeviceId) -> u32 {
+        self.machine_ids.get(&device_id).map_or(0, |register| (register.version >> u32::BITS) as u32)
+    }
+
     /// Returns [`DEFAULT_GRACE_PERIOD`] for a device that has published no other, which includes every earlier release.
     pub fn get_grace_period(&self, device_id: DeviceId) -> Duration {
         self.grace_periods.get(&device_id).map_or(DEFAULT_GRACE_PERIOD, |&(_, seconds)| Duration::from_secs(seconds))

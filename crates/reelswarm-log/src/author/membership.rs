@@ -12,6 +12,7 @@ use crate::file_record::RECORD_RECIPIENT;
 use crate::keyring::compute_commitment;
 use crate::limits::{MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES};
 use crate::payload::{Admit, Epoch, Genesis, Invitation, JoinRequest, Payload, Role, Wraps};
+use crate::share_extensions::EXTENSION_RECIPIENT;
 use crate::version_link::LINK_RECIPIENT;
 use crate::{AuthorError, GroupId, Keyring, Log, TokenId, VerifiedEntry, sign_entry};
 
@@ -140,6 +141,9 @@ impl<'a> Author<'a> {
 fn has_direct_wraps(entry: &VerifiedEntry) -> bool {
     let wraps = entry.decode_payload().and_then(Payload::into_file_wraps);
     wraps.is_some_and(|(_, wraps)| {
-        wraps.devices.iter().any(|(device_id, _)| ![RECORD_RECIPIENT, LINK_RECIPIENT].contains(device_id))
+        wraps
+            .devices
+            .iter()
+            .any(|(device_id, _)| ![RECORD_RECIPIENT, LINK_RECIPIENT, EXTENSION_RECIPIENT].contains(device_id))
     })
 }
