@@ -84,9 +84,9 @@ class Group:
     def start_node(self, name: str, site: str = "london", token: str = "", config: str = "") -> Node:
         """The first node creates the group. A later node joins with `token`, or with a new invitation."""
         if self.nodes:
-            enrollment = ["join", token or self.nodes[0].run_json("invite", name)["token"]]
+            enrollment = ["join", token or self.nodes[0].run_json("invite", name)["token"], "--key-storage", "file"]
         else:
-            enrollment = ["init", "--group", "Valmora Post", "--name", name]
+            enrollment = ["init", "--group", "Valmora Post", "--name", name, "--key-storage", "file"]
         node = Node(self.directory / name, site, enrollment, config)
         self.nodes.append(node)
         wait_until(node.is_ready)

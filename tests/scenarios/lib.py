@@ -20,6 +20,8 @@ import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 MB = 1 << 20
+# The devices of a run must not write to the keychain of whoever starts it.
+os.environ["REELSWARM_KEY_STORAGE"] = "file"
 
 
 def sh(command, stdin=None):

@@ -27,5 +27,5 @@ pub use piece::{
     hash_plaintext_piece, hash_split_piece,
 };
 pub use recipe::RecipeKey;
-pub use secret::{AgreementKey, EpochKey, FileKey, KEY_BYTES, WrappableKey};
+pub use secret::{AgreementKey, EpochKey, FileKey, KEY_BYTES, StorageKey, WrappableKey};
 pub use signature::{SignatureBatch, SigningKey, verify_signature};

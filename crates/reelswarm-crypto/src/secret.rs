@@ -69,6 +69,10 @@ define_secret_key! {
     EpochKey
 }
 define_secret_key! {
+    /// The key in the system's keychain, under which a device stores its other secrets.
+    StorageKey
+}
+define_secret_key! {
     /// The key of one share. The piece key, the digest key and the commitment are derived from it.
     FileKey
 }

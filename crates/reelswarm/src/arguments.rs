@@ -9,7 +9,7 @@ use reelswarm_node::api::messages::{LocalPath, Seconds};
 use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
-use crate::commands::{AutomationCommand, ServiceManager, SiteCommand};
+use crate::commands::{AutomationCommand, KeyStorageArguments, KeysCommand, ServiceManager, SiteCommand};
 
 const HELP_FOOTER: &str = "\
 FILE is a file ID, a unique prefix of one, or a unique name.
@@ -55,6 +55,8 @@ pub enum Command {
         /// Write the root key to this new file, on a removable drive, instead of the data directory
         #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
         root_key: Option<LocalPath>,
+        #[command(flatten)]
+        keys: KeyStorageArguments,
     },
     /// Join a group with an invitation token
     Join {
@@ -65,6 +67,8 @@ pub enum Command {
         site: Option<String>,
         #[command(flatten)]
         network: NetworkArguments,
+        #[command(flatten)]
+        keys: KeyStorageArguments,
     },
     /// Run this device's node in the foreground
     Daemon(DaemonArguments),
@@ -73,6 +77,9 @@ pub enum Command {
     /// Back up or restore the group's root key
     #[command(subcommand)]
     RootKey(RootKeyCommand),
+    /// Move this device's keys under the system's keychain, or back
+    #[command(subcommand)]
+    Keys(KeysCommand),
     /// Check config.toml and print the settings
     Config,
     /// Diagnose the configuration, the daemon, the network and the disk

@@ -20,7 +20,7 @@ pub(crate) use self::components::Components;
 use self::network_settings::{NetworkSettings, bind_listener};
 use crate::api::{self};
 use crate::config::Config;
-use crate::data_directory::{DataDirectory, DeviceIdentity};
+use crate::data_directory::{DataDirectory, DeviceIdentity, StoredIdentity, wait_for_identity};
 use crate::error::NodeError;
 use crate::replica::update_contacts;
 use crate::setup::delete_setup_seed;
@@ -35,11 +35,13 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs the node in the foreground until SIGTERM or SIGINT. SIGHUP reloads the configuration.
 pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
-    let identity = DeviceIdentity::load(directory)?;
+    // A directory that holds no device must not get a lock file.
+    StoredIdentity::load(directory)?;
     let _lock = directory.lock()?;
     // A backup tool may have restored the directory with wider permissions.
     directory.create()?;
     delete_setup_seed(directory)?;
+    let identity = wait_for_identity(directory)?;
     let config = Config::load(directory)?;
     raise_descriptor_limit();
 

@@ -6,8 +6,11 @@ mod contacts;
 mod damaged_records;
 mod identity;
 mod json_record;
+mod keychain;
+mod keychain_wait;
 mod record;
 mod restore;
+mod root_key;
 mod store_volume;
 
 mod volume;
@@ -21,10 +24,12 @@ use reelswarm_store::{allow_missing, create_file, replace_file, sync_parent_dire
 
 pub(crate) use self::contacts::{ContactSelector, EntryList, list_credentials, load_contacts, save_contacts};
 pub(crate) use self::damaged_records::describe_damaged_records;
-pub(crate) use self::identity::{DeviceIdentity, encode_root_key, read_group_root_key, read_root_key};
+pub(crate) use self::identity::{DeviceIdentity, StoredIdentity};
 pub(crate) use self::json_record::{
     decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record,
 };
+pub(crate) use self::keychain::{StorageKeyRecord, load_storage_key, save_storage_key};
+pub(crate) use self::keychain_wait::{find_keychain_wait, wait_for_identity};
 pub(crate) use self::record::Record;
 #[cfg(test)]
 pub(crate) use self::record::fuzz_record;
@@ -32,6 +37,7 @@ pub(crate) use self::restore::{
     ChangeTime, CommitCounter, DatabaseGeneration, RestoreGeneration, RestoreReport, TokenMarker, detect_restore,
     get_change_time, record_origin,
 };
+pub(crate) use self::root_key::{encode_root_key, open_root_key, read_group_root_key, read_key_file, read_root_key};
 pub(crate) use self::store_volume::{check_store_volume, record_store_volume};
 pub use self::volume::{ExpectedVolume, VolumeIdentity};
 pub(crate) use self::volume::{

@@ -5,7 +5,6 @@ use serde::de::DeserializeOwned;
 
 use crate::error::NodeError;
 
-const RECORD_VERSION: u8 = 1;
 /// Detects corruption and incomplete pastes. It authenticates nothing.
 const CHECKSUM_BYTES: usize = 8;
 /// Several times the longest token, which has a member name and a DNS name of maximal length.
@@ -17,16 +16,17 @@ pub(crate) enum RecordError {
     MissingPrefix(&'static str),
     #[error("it is incomplete or corrupt")]
     Corrupt,
-    #[error("it has format version {0}, expected {RECORD_VERSION}; upgrade reelswarm")]
-    UnsupportedVersion(u8),
+    #[error("it has format version {0}, expected {1}; upgrade reelswarm")]
+    UnsupportedVersion(u8, u8),
 }
 
 pub(crate) trait Record: Serialize + DeserializeOwned {
     /// Enters the checksum, so that a record of one type never decodes as another.
     const TYPE_NAME: &'static str;
+    const VERSION: u8 = 1;
 
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, vec![RECORD_VERSION]).expect("postcard encodes every record type");
+        let mut bytes = postcard::to_extend(self, vec![Self::VERSION]).expect("postcard encodes every record type");
         bytes.extend(compute_checksum(Self::TYPE_NAME, &bytes));
         bytes
     }
@@ -35,8 +35,10 @@ pub(crate) trait Record: Serialize + DeserializeOwned {
         let (content, checksum) = bytes.split_last_chunk().ok_or(RecordError::Corrupt)?;
         match content {
             _ if *checksum != compute_checksum(Self::TYPE_NAME, content) => Err(RecordError::Corrupt),
-            [RECORD_VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| RecordError::Corrupt),
-            [version, ..] => Err(RecordError::UnsupportedVersion(*version)),
+            [version, body @ ..] if *version == Self::VERSION => {
+                postcard::from_bytes(body).map_err(|_| RecordError::Corrupt)
+            }
+            [version, ..] => Err(RecordError::UnsupportedVersion(*version, Self::VERSION)),
             [] => Err(RecordError::Corrupt),
         }
     }
@@ -116,6 +118,6 @@ mod tests {
         assert_eq!(Sample::decode_text(&text[..text.len() - 2]), Err(RecordError::Corrupt));
         assert_eq!(Sample::decode_text(&text[1..]), Err(RecordError::MissingPrefix("sample")));
         let future_record = [&[2][..], &compute_checksum("sample", &[2])].concat();
-        assert_eq!(Sample::decode(&future_record), Err(RecordError::UnsupportedVersion(2)));
+        assert_eq!(Sample::decode(&future_record), Err(RecordError::UnsupportedVersion(2, 1)));
     }
 }

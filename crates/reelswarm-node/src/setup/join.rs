@@ -6,7 +6,7 @@ use super::inviter::{describe_rpc_error, request_from_inviter};
 use super::pending::PendingSetup;
 use super::{Enrollment, NetworkOptions};
 use crate::admission::{Token, compute_token_id};
-use crate::data_directory::{DataDirectory, DeviceIdentity, Record, save_contacts};
+use crate::data_directory::{DataDirectory, Record, StoredIdentity, save_contacts};
 use crate::error::NodeError;
 use crate::rpc::{Join, Present, dial_and_request};
 
@@ -16,10 +16,10 @@ const MAX_DEVICE_COUNT_FOR_EARLY_ADDRESS: usize = 4;
 
 /// Returns the device in `directory` if `token` has admitted it.
 pub fn find_enrollment(directory: &DataDirectory, token: &str) -> Option<Enrollment> {
-    let (token, identity) = (Token::decode_text(token).ok()?, DeviceIdentity::load(directory).ok()?);
-    let log = identity.admission_chain.build_log(token.group_id).ok()?;
+    let (token, identity) = (Token::decode_text(token).ok()?, StoredIdentity::load(directory).ok()?);
+    let log = identity.build_log().ok().filter(|log| log.group_id() == token.group_id)?;
     let redeemer = log.find_token_redeemer(compute_token_id(&token.secret, &token.invitation))?;
-    Enrollment::new(&log, redeemer).filter(|_| redeemer == identity.to_signing_key().device_id())
+    Enrollment::new(&log, redeemer).filter(|_| redeemer == identity.device_id())
 }
 
 /// Redeems `token` at the inviting device. After a failure, the same call can be repeated with the same `directory`.

@@ -4,6 +4,7 @@
 
 mod inviter;
 mod join;
+mod key_storage;
 mod pending;
 mod root_key;
 mod site_selection;
@@ -19,6 +20,9 @@ use reelswarm_store::{DatabaseBatch, EntryDatabase};
 use serde::{Deserialize, Serialize};
 
 pub use self::join::{find_enrollment, join_group};
+pub use self::key_storage::{
+    KeyStorage, back_up_storage_key, get_key_storage, protect_keys, restore_storage_key, unprotect_keys,
+};
 use self::pending::PendingSetup;
 pub(crate) use self::pending::delete_setup_seed;
 pub use self::root_key::{back_up_root_key, restore_root_key};
@@ -77,7 +81,7 @@ pub fn init_group(
     match root_key_path {
         Some(_) if is_exported => {}
         Some(path) => root_key::export_new_root_key(directory, &root_key, path)?,
-        None => root_key::save_root_key(directory, &root_key)?,
+        None => root_key::save_root_key(directory, &root_key, None)?,
     }
     setup.commit(&Log::load(group_id, entries))
 }

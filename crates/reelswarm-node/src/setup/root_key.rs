@@ -6,13 +6,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_crypto::{DeviceId, SigningKey, StorageKey};
 use reelswarm_store::{allow_missing, delete_file, sync_parent_directory};
 use reelswarm_sys::sync_file;
 use serde::{Deserialize, Serialize};
 
 use crate::data_directory::{
-    DataDirectory, DeviceIdentity, FILE_MODE, Record, describe_io_error, encode_root_key, read_group_root_key,
+    DataDirectory, FILE_MODE, Record, StoredIdentity, describe_io_error, encode_root_key, read_group_root_key,
     read_optional_file, read_root_key, replace_private_file,
 };
 use crate::error::{ErrorKind, NodeError};
@@ -65,7 +65,7 @@ pub(super) fn export_new_root_key(
         let record_path = get_pending_export_path(directory);
         replace_private_file(&record_path, &export.encode()).map_err(describe_io_error("write", &record_path))?;
     }
-    export_root_key(directory, root_key, path)
+    export_key(directory, &encode_root_key(root_key, None), path)
 }
 
 /// Writes the root key to `output_path`, which must not exist. The original is deleted only once the copy is durable.
@@ -79,7 +79,7 @@ pub fn back_up_root_key(
         let message = "this device does not have the root key; run the command on the device that created the group";
         NodeError::new(ErrorKind::NotPermitted, message)
     })?;
-    export_root_key(directory, &root_key, output_path)?;
+    export_key(directory, &encode_root_key(&root_key, None), output_path)?;
     if should_delete_original {
         delete_file(&key_path).map_err(describe_io_error("delete", &key_path))?;
     }
@@ -88,13 +88,13 @@ pub fn back_up_root_key(
 
 /// Installs the backup at `input_path` on any device of the key's group.
 pub fn restore_root_key(directory: &DataDirectory, input_path: &Path) -> Result<(), NodeError> {
-    let identity = DeviceIdentity::load(directory)?;
-    let log = identity.admission_chain.build_log(identity.group_id).map_err(NodeError::other)?;
-    save_root_key(directory, &read_group_root_key(input_path, log.root_id())?)
+    let identity = StoredIdentity::load(directory)?;
+    let root_key = read_group_root_key(input_path, identity.build_log()?.root_id())?;
+    save_root_key(directory, &root_key, identity.load_storage_key()?.as_ref())
 }
 
-/// Writes `root_key` durably to the new file `output_path`, which must be outside `directory`.
-fn export_root_key(directory: &DataDirectory, root_key: &SigningKey, output_path: &Path) -> Result<(), NodeError> {
+/// Writes `key_text` durably to the new file `output_path`, which must be outside `directory`.
+pub(super) fn export_key(directory: &DataDirectory, key_text: &str, output_path: &Path) -> Result<(), NodeError> {
     let parent_path = output_path.parent().and_then(|path| path.canonicalize().ok());
     if parent_path.zip(directory.path().canonicalize().ok()).is_some_and(|(parent, data)| parent.starts_with(data)) {
         let message =
@@ -109,14 +109,19 @@ fn export_root_key(directory: &DataDirectory, root_key: &SigningKey, output_path
         }
         _ => describe_io_error("create", output_path)(error),
     })?;
-    file.write_all(encode_root_key(root_key).as_bytes())
+    file.write_all(key_text.as_bytes())
         .and_then(|()| sync_file(&file))
         .and_then(|()| sync_parent_directory(output_path))
         .inspect_err(|_| _ = delete_file(output_path))
         .map_err(describe_io_error("write", output_path))
 }
 
-pub(super) fn save_root_key(directory: &DataDirectory, root_key: &SigningKey) -> Result<(), NodeError> {
+pub(super) fn save_root_key(
+    directory: &DataDirectory,
+    root_key: &SigningKey,
+    storage_key: Option<&StorageKey>,
+) -> Result<(), NodeError> {
     let path = directory.root_key_path();
-    replace_private_file(&path, encode_root_key(root_key).as_bytes()).map_err(describe_io_error("write", &path))
+    replace_private_file(&path, encode_root_key(root_key, storage_key).as_bytes())
+        .map_err(describe_io_error("write", &path))
 }

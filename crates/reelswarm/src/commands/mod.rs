@@ -7,6 +7,7 @@ mod demo_group;
 mod events;
 mod fetching;
 mod installation;
+mod keys;
 mod launcher;
 mod membership;
 mod own_files;
@@ -28,6 +29,7 @@ use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
 pub use self::automation::AutomationCommand;
 pub use self::installation::ServiceManager;
+pub use self::keys::{KeyStorageArguments, KeysCommand};
 pub use self::sites::SiteCommand;
 use crate::arguments::{ClientCommand, Command, InvitationsCommand, SharesCommand};
 use crate::output::{Failure, Format, print_diagnostic};
@@ -41,12 +43,15 @@ type CommandResult = Result<(), Failure>;
 pub fn run_command(command: Command, directory: DataDirectory, format: Format, is_offline: bool) -> CommandResult {
     match command {
         Command::Demo(arguments) => run_future(demo::run_demo(arguments, format)),
-        Command::Init { group, name, site, network, root_key } => {
-            setup::init_group(&directory, &group, &name, network.into_options(site), root_key.as_deref(), format)
+        Command::Init { group, name, site, network, root_key, keys } => {
+            setup::init_group(&directory, &group, &name, network.into_options(site), root_key.as_deref(), keys, format)
         }
-        Command::Join { token, site, network } => setup::join_group(&directory, &token, site, network, format),
+        Command::Join { token, site, network, keys } => {
+            setup::join_group(&directory, &token, site, network, keys, format)
+        }
         Command::Daemon(arguments) => setup::run_daemon(&directory, &arguments, format),
         Command::RootKey(command) => setup::run_root_key_command(&directory, command, format),
+        Command::Keys(command) => keys::run_command(&directory, command, format),
         Command::Config => run_future(setup::print_config(&directory, format)),
         Command::Doctor => run_future(reports::run_doctor(directory, format)),
         Command::Service { manager } => installation::print_service(manager, &directory, format),

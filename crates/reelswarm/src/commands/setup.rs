@@ -14,8 +14,8 @@ use serde_json::{Map, Value, json};
 use tokio::time::timeout;
 use tracing_appender::non_blocking::NonBlockingBuilder;
 
-use super::CommandResult;
 use super::automation::{describe_subscription, describe_watch};
+use super::{CommandResult, KeyStorageArguments};
 use crate::arguments::{DaemonArguments, LogFormat, NetworkArguments, RootKeyCommand};
 use crate::output::table::render_fields;
 use crate::output::text::{format_size, format_variant};
@@ -37,16 +37,18 @@ pub fn init_group(
     member_name: &str,
     network: NetworkOptions,
     root_key_path: Option<&Path>,
+    keys: KeyStorageArguments,
     format: Format,
 ) -> CommandResult {
     let enrollment = setup::init_group(directory, group_name, member_name, &network, root_key_path)?;
+    let key_notice = keys.protect_new_device(directory);
     let root_key_advice = match root_key_path {
         Some(path) => format!("Keep {path:?} offline, with a second copy."),
         None => "Move it off this machine with `reelswarm root-key backup --output PATH --delete-original`.".to_owned(),
     };
     let summary = format!(
         "Created the group. Run `reelswarm daemon`, then add members with `reelswarm invite NAME`.\n\
-         The root key controls the group. {root_key_advice}"
+         The root key controls the group. {root_key_advice}\n{key_notice}"
     );
     format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, &summary))
 }
@@ -56,6 +58,7 @@ pub fn join_group(
     token: &str,
     site: Option<String>,
     network: NetworkArguments,
+    keys: KeyStorageArguments,
     format: Format,
 ) -> CommandResult {
     let (enrollment, summary) = match setup::find_enrollment(directory, token) {
@@ -72,7 +75,8 @@ pub fn join_group(
                     (site, summary)
                 }
             };
-            (setup::join_group(directory, token, &network.into_options(site))?, summary)
+            let enrollment = setup::join_group(directory, token, &network.into_options(site))?;
+            (enrollment, format!("{summary}\n{}", keys.protect_new_device(directory)))
         }
     };
     format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, &summary))

@@ -1,6 +1,6 @@
 //! Detects that the data directory, or its entry database alone, was restored from a backup or copied.
 //!
-//! No program can set a ctime, and the identity file is written only once. Its ctime is therefore the directory's
+//! No program can set a ctime, and only `keys` rewrites the identity file, which it records. Its ctime is therefore the directory's
 //! [`RestoreGeneration`]. [`detect_restore`] determines it once for each start. A component whose state must not go back
 //! in time stores the generation beside that state, and compares the two when it loads the state.
 
@@ -21,6 +21,7 @@ use super::{DataDirectory, Record, describe_io_error, read_optional_file, record
 use crate::error::NodeError;
 
 const DATABASE_RECORD_KEY: &[u8] = b"identity-change-time";
+const REWRITE_FILE_NAME: &str = "identity-rewrite";
 
 /// Seconds and nanoseconds.
 pub(crate) type ChangeTime = (i64, i64);
@@ -37,8 +38,19 @@ pub(crate) struct RestoreGeneration(ChangeTime);
 impl RestoreGeneration {
     /// Blocks.
     pub fn read(directory: &DataDirectory) -> Result<Self, NodeError> {
-        let path = directory.identity_path();
-        Ok(Self(get_change_time(&path.metadata().map_err(describe_io_error("inspect", &path))?)))
+        let change_time = read_identity_change_time(directory)?;
+        let content = read_optional_file(&directory.path().join(REWRITE_FILE_NAME))?;
+        Ok(match content.and_then(|content| RewriteRecord::decode(&content).ok()) {
+            Some(record) if record.change_time == change_time => record.generation,
+            _ => Self(change_time),
+        })
+    }
+
+    /// Keeps this generation although the identity file was just replaced. A crash in between counts as a restore.
+    pub(super) fn continue_after_rewrite(self, directory: &DataDirectory) -> Result<(), NodeError> {
+        let record = RewriteRecord { change_time: read_identity_change_time(directory)?, generation: self };
+        let path = directory.path().join(REWRITE_FILE_NAME);
+        replace_private_file(&path, &record.encode()).map_err(describe_io_error("write", &path))
     }
 
     /// Durably starts a generation, as a restore of the identity file would.
@@ -54,6 +66,22 @@ impl RestoreGeneration {
         let local_records = vec![(DATABASE_RECORD_KEY.to_vec(), Some(DatabaseRecord(self).encode()))];
         DatabaseBatch { local_records, ..DatabaseBatch::default() }
     }
+}
+
+fn read_identity_change_time(directory: &DataDirectory) -> Result<ChangeTime, NodeError> {
+    let path = directory.identity_path();
+    Ok(get_change_time(&path.metadata().map_err(describe_io_error("inspect", &path))?))
+}
+
+/// The identity file with `change_time` is a rewrite, and belongs to `generation`.
+#[derive(Serialize, Deserialize)]
+struct RewriteRecord {
+    change_time: ChangeTime,
+    generation: RestoreGeneration,
+}
+
+impl Record for RewriteRecord {
+    const TYPE_NAME: &'static str = REWRITE_FILE_NAME;
 }
 
 /// The generation in which the device was set up.

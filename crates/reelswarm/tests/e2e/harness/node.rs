@@ -129,6 +129,7 @@ impl Node {
     /// Returns the binary with this node's `--data-dir`.
     pub fn build_command(&self) -> Command {
         let mut command = Command::new(&self.binary_path);
+        command.env("REELSWARM_KEY_STORAGE", "file");
         command.current_dir(&self.working_directory).arg("--data-dir").arg(&self.data_directory);
         command
     }
