@@ -46,6 +46,7 @@ pub struct Group {
     /// Where each node is, and the site that it is configured with.
     pub node_sites: Vec<usize>,
     pub node_labels: Vec<usize>,
+    pub firewalled_nodes: BTreeSet<usize>,
     /// In the order of the plan's shares.
     pub files: Vec<File>,
     file_indexes: BTreeMap<SwarmId, usize>,
@@ -57,7 +58,13 @@ impl Group {
         let node_sites = Vec::from_iter(node_sites);
         let node_labels =
             (0..).zip(&node_sites).map(|(node, site)| *plan.site_labels.get(&node).unwrap_or(site)).collect();
-        let mut group = Self { node_sites, node_labels, files: Vec::new(), file_indexes: BTreeMap::new() };
+        let mut group = Self {
+            node_sites,
+            node_labels,
+            firewalled_nodes: plan.firewalled_nodes.clone(),
+            files: Vec::new(),
+            file_indexes: BTreeMap::new(),
+        };
         for share in &plan.shares {
             let (sharer, layout) = (share.sharer, PieceLayout::new(share.size_bytes)?);
             let share_number = ShareNumber { device: to_device_id(sharer), run_id: 0, counter: 0 };
@@ -125,6 +132,10 @@ impl SwarmDirectory for Directory {
 
     fn is_same_site(&self, device: DeviceId) -> bool {
         self.group.has_same_label(to_node(device), self.node)
+    }
+
+    fn accepts_connections(&self, device: DeviceId) -> bool {
+        !self.group.firewalled_nodes.contains(&to_node(device))
     }
 
     fn is_reachable(&self, _: DeviceId) -> bool {

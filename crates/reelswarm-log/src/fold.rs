@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 
 use reelswarm_crypto::{DeviceId, FileId};
 
+use crate::device_info::DeviceInfo;
 use crate::epochs::EpochGraph;
 use crate::files::FileTable;
 use crate::finalization::Finalizations;
@@ -15,7 +16,7 @@ use crate::holdings::HoldingsTable;
 use crate::invitations::InviteTable;
 use crate::losses::LossTable;
 use crate::membership::Membership;
-use crate::payload::{DeviceInfo, Payload, Role};
+use crate::payload::{Payload, Role};
 use crate::postponed::{Delivery, PostponedPool};
 use crate::register::{Register, WriteOutcome, write_register};
 use crate::shards::ShardCache;

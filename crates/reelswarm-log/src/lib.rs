@@ -8,6 +8,7 @@
 
 mod author;
 mod decisions;
+mod device_info;
 mod entry;
 mod epochs;
 mod erased_files;
@@ -46,6 +47,7 @@ mod withholding;
 
 pub use author::registers::{FIRST_MACHINE_VERSION, RELEASE_LEVEL};
 pub use author::{Author, create_group};
+pub use device_info::{DeviceInfo, InboundAccess};
 pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
 };
@@ -59,8 +61,8 @@ pub use key_holders::{KeyHolderIndex, KeyHolderSet};
 pub use keyring::Keyring;
 pub use limits::*;
 pub use payload::{
-    Admit, DeviceInfo, Epoch, FileDescription, FileView, Finalize, Genesis, Holding, Holdings, Invitation, Invite,
-    JoinRequest, Manifest, Payload, RemovalTarget, Remove, Retract, Revoke, Role, Withhold, Wraps,
+    Admit, Epoch, FileDescription, FileView, Finalize, Genesis, Holding, Holdings, Invitation, Invite, JoinRequest,
+    Manifest, Payload, RemovalTarget, Remove, Retract, Revoke, Role, Withhold, Wraps,
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};

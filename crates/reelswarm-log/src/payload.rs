@@ -8,7 +8,7 @@ use reelswarm_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryError, EntryId, FileRef, GroupId, MachineId, MemberId, ShareRanges, SiteChange, TokenId};
+use crate::{DeviceInfo, EntryError, EntryId, FileRef, GroupId, MachineId, MemberId, ShareRanges, SiteChange, TokenId};
 
 const JOIN_REQUEST_CONTEXT: &str = "reelswarm v1 join request";
 
@@ -240,15 +240,6 @@ pub struct Remove {
 impl Remove {
     /// Among the survivors, makes the target's other entries unconfirmed instead of void. Release 0.1.0 ignores it.
     pub const UNCONFIRMED_MARKER: EntryId = EntryId::from_bytes([0; 32]);
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DeviceInfo {
-    pub site: String,
-    /// Each is `HOST:PORT`. Empty for a device that accepts no inbound connections.
-    pub addresses: Vec<String>,
-    /// Whether the device is always on and volunteers for durable copies.
-    pub is_storage: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

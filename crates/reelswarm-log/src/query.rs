@@ -7,12 +7,13 @@ use std::time::Duration;
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
 use crate::decisions::Validity;
+use crate::device_info::DeviceInfo;
 use crate::files::get_file_id;
 use crate::holdings::decode_slot_files;
 use crate::limits::AUTHORING_QUOTA_BYTES;
 use crate::limits::DEFAULT_GRACE_PERIOD;
 use crate::membership::Admission;
-use crate::payload::{DeviceInfo, FileDescription, Holding, Manifest, Payload, Role};
+use crate::payload::{FileDescription, Holding, Manifest, Payload, Role};
 use crate::snapshot::prefetch_entries;
 use crate::{Account, EntryId, EntryKind, FileRef, FileState, Log, MachineId, MemberId, TokenId, VerifiedEntry};
 

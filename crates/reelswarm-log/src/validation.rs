@@ -46,7 +46,8 @@ impl Payload {
             Self::Rekey(epoch) => epoch.wraps.validate(MAX_REKEY_EPOCH_WRAPS, MAX_REKEY_DIRECT_WRAPS),
             Self::DeviceInfo { info, .. } => {
                 check_label("site", &info.site)?;
-                check_length("address list", info.addresses.len(), 0..=MAX_ADDRESSES)?;
+                let marker_count = usize::from(info.access.get_marker().is_some());
+                check_length("address list", info.addresses.len() + marker_count, 0..=MAX_ADDRESSES)?;
                 info.addresses
                     .iter()
                     .try_for_each(|address| check_length("address", address.len(), 1..=MAX_ADDRESS_BYTES))

@@ -14,7 +14,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
 
 pub use self::endpoint::PeerEvent;
 use self::endpoint::{Context, Endpoint};
@@ -27,8 +26,6 @@ use crate::plan::{Environment, Plan};
 use crate::schedule::Schedule;
 use crate::to_duration;
 
-const GOSSIP_LINK_COUNT: usize = 12;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum NodeState {
     Awake,
@@ -40,8 +37,6 @@ pub enum NodeState {
 
 struct Host {
     state: NodeState,
-    /// Behind a firewall: the only peers that reach it, over the links that it has opened for gossip.
-    gossip_peers: Option<Vec<usize>>,
     /// By peer.
     endpoints: Vec<Option<Box<Endpoint>>>,
 }
@@ -61,14 +56,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(plan: &Plan, group: &Arc<Group>, site_index: usize, first_node: usize, rng: &mut StdRng) -> Self {
-        let create_host = |node| Host {
-            state: NodeState::Awake,
-            gossip_peers: plan
-                .firewalled_nodes
-                .contains(&node)
-                .then(|| (0..group.node_sites.len()).sample(rng, GOSSIP_LINK_COUNT)),
-            endpoints: group.node_sites.iter().map(|_| None).collect(),
-        };
+        let create_host =
+            |_| Host { state: NodeState::Awake, endpoints: group.node_sites.iter().map(|_| None).collect() };
         let hosts = (first_node..).take(plan.sites[site_index].node_links.len()).map(create_host).collect();
         Self {
             router: Router::new(plan, group, site_index, first_node, rng),
@@ -163,7 +152,8 @@ impl Network {
         let is_current = endpoint.is_some_and(|endpoint| endpoint.address == destination);
         let peer_nonce = endpoint.and_then(|endpoint| endpoint.peer_address.nonce);
         let is_acceptable = (is_current || destination.nonce.is_none()) && source.nonce >= peer_nonce;
-        let is_blocked = host.gossip_peers.as_ref().is_some_and(|peers| !peers.contains(&peer));
+        // A node behind a firewall is dialed in reverse, unless its peer is behind one too.
+        let is_blocked = [node, peer].iter().all(|node| self.router.group.firewalled_nodes.contains(node));
         match (packet.kind, host.state) {
             (PacketKind::Data, NodeState::Asleep) => return self.router.drop_packet(packet, now_s),
             (PacketKind::Data, _) if is_blocked && endpoint.is_none() && destination.nonce.is_none() => {

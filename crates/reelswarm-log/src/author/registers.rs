@@ -9,9 +9,10 @@ use std::time::Duration;
 use reelswarm_crypto::FileId;
 
 use super::{Author, AuthorResult};
+use crate::device_info::DeviceInfo;
 use crate::holdings::decode_slot_files;
 use crate::limits::MAX_SLOT_FILES;
-use crate::payload::{DeviceInfo, Holding, Holdings, Payload};
+use crate::payload::{Holding, Holdings, Payload};
 use crate::{AuthorError, FileRef, MachineId};
 
 /// The `version` of a `DeviceInfo` that `join` publishes. Without it, release 0.3 takes the joiner for wire version 1.

@@ -173,7 +173,12 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
     let file_id = FileId::new(Digest::from_bytes([6; 32]), number);
     let wraps = Wraps { epochs: vec![(admit.id(), EpochWrap::from_bytes([7; 80]))], devices: vec![] };
     let manifest = Manifest { root: Digest::from_bytes([8; 32]), sealed_digest: SealedDigest::from_bytes([9; 48]) };
-    let info = DeviceInfo { site: "oslo".into(), addresses: vec!["192.0.2.1:7000".into()], is_storage: true };
+    let info = DeviceInfo {
+        site: "oslo".into(),
+        addresses: vec!["192.0.2.1:7000".into()],
+        is_storage: true,
+        ..DeviceInfo::default()
+    };
     let payloads = [
         Payload::Remove(Remove {
             target: RemovalTarget::Device(device_id),

@@ -59,6 +59,6 @@ impl Catalog {
 }
 
 fn summarize_device(device: Device) -> DeviceSummary {
-    let DeviceInfo { site, addresses, is_storage } = device.info.cloned().unwrap_or_default();
+    let DeviceInfo { site, addresses, is_storage, .. } = device.info.cloned().unwrap_or_default();
     DeviceSummary { device_id: device.device_id, site, addresses, is_admin: device.role == Role::Admin, is_storage }
 }

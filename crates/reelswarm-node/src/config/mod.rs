@@ -187,7 +187,12 @@ impl Config {
     /// Returns what this device publishes about itself.
     pub(crate) fn build_device_info(&self) -> Result<DeviceInfo, NodeError> {
         let is_storage = self.storage_role == StorageRole::Storage;
-        Ok(DeviceInfo { site: self.site.clone(), addresses: vec![self.resolve_advertised_address()?], is_storage })
+        Ok(DeviceInfo {
+            site: self.site.clone(),
+            addresses: vec![self.resolve_advertised_address()?],
+            is_storage,
+            ..DeviceInfo::default()
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{DeviceInfo, Log, SiteLimit};
+use reelswarm_log::{DeviceInfo, InboundAccess, Log, SiteLimit};
 use reelswarm_proto::replica::Replica;
 use reelswarm_proto::sync::Presence;
 
@@ -43,6 +43,10 @@ impl GroupView {
 
     pub fn get_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
         self.devices.get(&device_id)?.as_ref()
+    }
+
+    pub fn get_access(&self, device_id: DeviceId) -> InboundAccess {
+        self.get_device_info(device_id).map(|info| info.access).unwrap_or_default()
     }
 
     pub fn get_site(&self, device_id: DeviceId) -> Option<&str> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::InboundAccess;
 use reelswarm_proto::swarm::{SwarmDirectory, TrafficLimits};
 
 use crate::replica::{FileAvailability, ReplicaHandle};
@@ -61,6 +62,10 @@ impl SwarmDirectory for LogDirectory {
 
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
         self.replica.get_group_view().list_site_devices().into_values().collect()
+    }
+
+    fn accepts_connections(&self, device: DeviceId) -> bool {
+        self.replica.get_group_view().get_access(device) != InboundAccess::Indirect
     }
 
     fn has_log_backlog(&self) -> bool {

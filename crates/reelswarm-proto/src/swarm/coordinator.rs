@@ -261,7 +261,7 @@ impl Coordinator {
         let remote_sites = self.remote_sites.get_or_insert_with(|| {
             let sites = context.directory.list_site_devices().into_iter();
             let sites = sites.filter(|devices| !devices.contains(&context.own_id));
-            sites.map(|devices| Rendezvous::new(self.swarm_id, devices)).collect()
+            sites.map(|devices| Rendezvous::new(self.swarm_id, devices, context.directory)).collect()
         });
         for rendezvous in remote_sites {
             rendezvous.back_off_if_unanswered(context.now);

@@ -253,6 +253,7 @@ impl Discovery {
             _ if exchange.layout.piece_count() == 1 => 0,
             _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
             _ if exchange.delta_mode == DeltaMode::LackingBase => MIN_IMPORT_WEIGHT,
+            _ if !context.directory.accepts_connections(context.own_id) => MIN_IMPORT_WEIGHT,
             weight => weight,
         }
     }
@@ -310,7 +311,7 @@ impl Discovery {
 }
 
 fn create_rendezvous(exchange: &Exchange, context: &Context<'_>) -> Rendezvous {
-    Rendezvous::new(exchange.swarm_id, context.list_site_devices(context.own_id))
+    Rendezvous::new(exchange.swarm_id, context.list_site_devices(context.own_id), context.directory)
 }
 
 /// Returns whether this fetcher exchanges pieces with the sharer and with another fetcher, both outside its site.

@@ -90,6 +90,10 @@ pub trait SwarmDirectory {
     fn list_holders(&self, file_id: FileId) -> Vec<DeviceId>;
     /// Returns the current devices of each site.
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>>;
+    /// A device that accepts no connection gets a role in its site only if no other device can take it.
+    fn accepts_connections(&self, _device: DeviceId) -> bool {
+        true
+    }
     /// See [`crate::sync::Synchronizer::has_backlog`].
     fn has_log_backlog(&self) -> bool {
         false
@@ -293,8 +297,9 @@ impl<D: SwarmDirectory> Swarm<D> {
     pub fn request_fetcher_counts(&mut self, swarm_id: SwarmId, now: Duration) -> Vec<DeviceId> {
         let context = &mut self.environment.create_context(now);
         let sites = context.directory.list_site_devices().into_iter();
-        let mut devices: Vec<DeviceId> =
-            sites.flat_map(|devices| Rendezvous::new(swarm_id, devices).list_likely_coordinators()).collect();
+        let mut devices: Vec<DeviceId> = sites
+            .flat_map(|devices| Rendezvous::new(swarm_id, devices, context.directory).list_likely_coordinators())
+            .collect();
         devices.retain(|device| *device != context.own_id);
         devices.iter().for_each(|device| context.send(*device, SwarmMessage::CountFetchers(swarm_id)));
         devices

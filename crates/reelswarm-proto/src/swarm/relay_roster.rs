@@ -97,6 +97,7 @@ impl RelayRoster {
             !fetchers.contains_key(device)
                 && !self.relays.contains_key(device)
                 && !self.retry_times.contains_key(device)
+                && context.directory.accepts_connections(*device)
         };
         let candidates = context.list_site_devices(context.own_id).into_iter().filter(is_candidate);
         for device in candidates.sample(context.rng, target_count - self.relays.len()) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
 
+use super::SwarmDirectory;
 use super::message::SwarmId;
 
 /// With half of a site asleep, all of them are unreachable for one file in four billion.
@@ -32,9 +33,10 @@ pub struct Rendezvous {
 }
 
 impl Rendezvous {
-    pub fn new(swarm_id: SwarmId, mut site_devices: Vec<DeviceId>) -> Self {
+    pub fn new(swarm_id: SwarmId, mut site_devices: Vec<DeviceId>, directory: &dyn SwarmDirectory) -> Self {
         site_devices.sort_by_cached_key(|device| {
-            *blake3::Hasher::new().update(&swarm_id.0).update(device.as_bytes()).finalize().as_bytes()
+            let hash = blake3::Hasher::new().update(&swarm_id.0).update(device.as_bytes()).finalize();
+            (!directory.accepts_connections(*device), *hash.as_bytes())
         });
         site_devices.truncate(CANDIDATE_COUNT);
         site_devices.shrink_to_fit();

@@ -73,6 +73,7 @@ impl World {
             site: format!("site-{}", self.rng.random_range(0..self.site_count)),
             addresses: if is_dial_out_only { Vec::new() } else { vec![machine_index.to_string()] },
             is_storage: self.rng.random_bool(0.25),
+            ..DeviceInfo::default()
         };
         self.trace_event(machine_index, format_args!("device {}, {info:?}", device.device_id));
         let settings = Settings {

@@ -23,7 +23,7 @@ const HOLDERS_PER_FILE: usize = 20;
 
 /// Returns the network and the keys of its replicas.
 pub fn start_group(options: &LargeGroupOptions, rng: &mut StdRng) -> Result<(Network, Vec<DeviceSecrets>)> {
-    let describe_replica = |index| DeviceInfo { site: get_site_name(index), addresses: Vec::new(), is_storage: true };
+    let describe_replica = |index| DeviceInfo { site: get_site_name(index), is_storage: true, ..DeviceInfo::default() };
     let device_count = options.device_count.saturating_sub(options.replica_count);
     let config = ReferenceConfig {
         rng_seed: options.rng_seed,

@@ -49,6 +49,7 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
         site: DAEMON_SITE.to_owned(),
         addresses: vec![address.to_string()],
         is_storage: false,
+        ..DeviceInfo::default()
     };
     config.daemon_infos = addresses.map(describe_daemon).into();
     let ReferenceIndex { log, devices, daemon_devices, week_old_entries, .. } =

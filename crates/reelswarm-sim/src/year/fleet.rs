@@ -95,7 +95,7 @@ impl World {
             format_args!("joins: {kind:?}, {site}, {volume_bytes} bytes, {device_id:?}, {member_id:?}"),
         );
         self.count_event(format!("joined.{kind:?}"));
-        let info = DeviceInfo { site, addresses: vec![machine_index.to_string()], is_storage };
+        let info = DeviceInfo { site, addresses: vec![machine_index.to_string()], is_storage, ..DeviceInfo::default() };
         let user_bytes = (volume_bytes as f64 * mean_user_fraction) as u64;
         self.machines.push(Machine { user_bytes, ..Machine::new(device, info, Settings::default(), volume_bytes) });
         self.scenario.profiles.push(Profile {

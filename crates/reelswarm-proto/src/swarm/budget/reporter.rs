@@ -51,7 +51,7 @@ impl Reporter {
         if now >= self.next_ranking_time {
             let site_devices = context.list_site_devices(own_id);
             (self.site_size, self.next_ranking_time) = (site_devices.len(), now + RANKING_INTERVAL);
-            let newer = Rendezvous::new(ALLOCATOR_KEY, site_devices);
+            let newer = Rendezvous::new(ALLOCATOR_KEY, site_devices, context.directory);
             match &mut self.rendezvous {
                 Some(rendezvous) => rendezvous.update_candidates(newer),
                 None => self.rendezvous = Some(newer),
