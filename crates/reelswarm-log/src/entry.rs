@@ -61,6 +61,7 @@ pub enum EntryKind {
     Unwatch,
     GracePeriod,
     Site,
+    DeviceName,
     /// An entry of a later release.
     Unknown,
 }
@@ -94,6 +95,7 @@ impl EntryKind {
             Unwatch,
             GracePeriod,
             Site,
+            DeviceName,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }

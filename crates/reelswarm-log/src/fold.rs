@@ -79,6 +79,8 @@ pub struct Log {
     pub(crate) machine_ids: BTreeMap<DeviceId, Register<MachineId>>,
     /// The highest version and seconds. The entries are never compacted, because earlier releases keep them all (I15).
     pub(crate) grace_periods: BTreeMap<DeviceId, (u64, u64)>,
+    /// The highest version and name. These entries are never compacted either.
+    pub(crate) device_names: BTreeMap<DeviceId, (u64, String)>,
     pub(crate) finalizations: Finalizations,
     pub(crate) invites: InviteTable,
     pub(crate) withholdings: WithholdingTable,
@@ -107,6 +109,7 @@ impl Log {
             device_infos: BTreeMap::new(),
             machine_ids: BTreeMap::new(),
             grace_periods: BTreeMap::new(),
+            device_names: BTreeMap::new(),
             finalizations: Finalizations::default(),
             invites: InviteTable::default(),
             withholdings: WithholdingTable::default(),
@@ -293,6 +296,11 @@ impl Log {
             Payload::GracePeriod { version, seconds } => {
                 let value = self.grace_periods.entry(entry.author()).or_default();
                 *value = (version, seconds).max(*value);
+                return true;
+            }
+            Payload::DeviceName { version, name } => {
+                let value = self.device_names.entry(entry.author()).or_default();
+                *value = (version, name).max(std::mem::take(value));
                 return true;
             }
             Payload::Site(site_change) => {

@@ -96,6 +96,11 @@ pub enum Payload {
         seconds: u64,
     },
     Site(SiteChange),
+    /// What users call the author. The highest `version` counts.
+    DeviceName {
+        version: u64,
+        name: String,
+    },
 }
 
 impl Payload {

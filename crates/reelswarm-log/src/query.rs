@@ -108,6 +108,11 @@ impl Log {
         self.grace_periods.get(&device_id).map_or(DEFAULT_GRACE_PERIOD, |&(_, seconds)| Duration::from_secs(seconds))
     }
 
+    /// Also answers for a removed device. A device chooses its own name, so several can have the same one.
+    pub fn get_device_name(&self, device_id: DeviceId) -> Option<&str> {
+        self.device_names.get(&device_id).map(|(_, name)| name.as_str())
+    }
+
     /// Also answers for a device that is not current, as long as its entry is retained.
     pub fn get_last_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
         self.device_infos.get(&device_id).map(|register| &register.value)

@@ -86,6 +86,7 @@ impl Payload {
             | Self::Unwatch { .. }
             | Self::GracePeriod { .. } => Ok(()),
             Self::Site(change) => change.validate(),
+            Self::DeviceName { name, .. } => check_label("device name", name),
             Self::Reject { suspension_ids, .. } => {
                 check_length("suspension list", suspension_ids.len(), 0..=MAX_SURVIVORS)
             }

@@ -69,8 +69,12 @@ impl Admin {
 
         let root = tempfile::tempdir().unwrap();
         let directory = DataDirectory::new(root.path());
-        let network =
-            NetworkOptions { site: "london".into(), listen: "127.0.0.1:7400".parse().unwrap(), advertise: None };
+        let network = NetworkOptions {
+            site: "london".into(),
+            listen: "127.0.0.1:7400".parse().unwrap(),
+            advertise: None,
+            device_name: None,
+        };
         import_device(&directory, signing_key, agreement_key, &self.log, &network).unwrap();
         let (identity, config) = (DeviceIdentity::load(&directory).unwrap(), Config::load(&directory).unwrap());
         let (listener, tasks) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), BackgroundTasks::default());

@@ -188,7 +188,7 @@ pub enum ClientCommand {
         /// Only the devices of this member
         member: Option<String>,
         /// Only this device and the devices that it has admitted
-        #[arg(long, value_name = "ID")]
+        #[arg(long, value_name = "NAME_OR_ID")]
         device: Option<String>,
         /// Also list the shares and retractions within this time, such as 12h or 2d, that a removal keeps
         #[arg(long, value_name = "AGE", value_parser = parse_age)]
@@ -323,6 +323,9 @@ pub struct NetworkArguments {
     /// The address that other devices dial [default: the listen address]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub advertise: Option<String>,
+    /// What other members call this device [default: the host name]
+    #[arg(long, value_name = "NAME")]
+    pub device_name: Option<String>,
 }
 
 #[derive(Args)]
@@ -504,7 +507,7 @@ pub struct TargetArguments {
     #[arg(required_unless_present = "device", value_parser = NonEmptyStringValueParser::new())]
     pub member: Option<String>,
     /// Only this device and the devices that it has admitted
-    #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME_OR_ID", value_parser = NonEmptyStringValueParser::new())]
     pub device: Option<String>,
     #[command(flatten)]
     pub root_key: RootKeyArguments,
@@ -518,7 +521,7 @@ pub struct RemoveArguments {
     #[command(flatten)]
     pub target: TargetArguments,
     /// Keep this device, which the removed device has admitted. May be repeated
-    #[arg(long, value_name = "ID", requires = "device")]
+    #[arg(long, value_name = "NAME_OR_ID", requires = "device")]
     pub keep: Vec<String>,
     /// Keep every device that the removed device has admitted
     #[arg(long, requires = "device", conflicts_with = "keep")]

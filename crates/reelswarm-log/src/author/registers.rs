@@ -1,4 +1,4 @@
-//! Signs `Holdings`, `DeviceInfo`, `Machine` and `GracePeriod` entries.
+//! Signs `Holdings`, `DeviceInfo`, `Machine`, `GracePeriod` and `DeviceName` entries.
 //!
 //! A new version is one above the version in the log, never a clock reading. A device that meets a newer record of
 //! its own therefore overrides it by publishing its true state again.
@@ -59,6 +59,15 @@ impl Author<'_> {
         }
         let version = self.log.grace_periods.get(&self.device_id()).map_or(0, |(version, _)| version.saturating_add(1));
         Ok(vec![self.sign_payload(&Payload::GracePeriod { version, seconds })?])
+    }
+
+    pub fn set_device_name(&self, name: &str) -> AuthorResult {
+        self.require_current()?;
+        let version = match self.log.device_names.get(&self.device_id()) {
+            Some((_, published_name)) if published_name == name => return Ok(Vec::new()),
+            published => published.map_or(0, |(version, _)| version.saturating_add(1)),
+        };
+        Ok(vec![self.sign_payload(&Payload::DeviceName { version, name: name.to_owned() })?])
     }
 
     /// Makes `holdings` the complete holdings of this device, with one entry for each slot that changes.

@@ -244,6 +244,7 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
                 }),
             })),
         }),
+        Payload::DeviceName { version: 1, name: "suite-3".into() },
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

@@ -13,6 +13,8 @@ use crate::text::{abbreviate_id, join_names};
 pub struct NamedDevice {
     pub member: String,
     pub site: String,
+    /// `None` until the device has published one, which releases up to 0.3 do not.
+    pub name: Option<String>,
     pub device_id: DeviceId,
 }
 
@@ -20,13 +22,14 @@ impl NamedDevice {
     pub(crate) fn new(log: &Log, device_id: DeviceId) -> Self {
         let member = log.get_device(device_id).map(|device| device.member_name.to_owned()).unwrap_or_default();
         let site = log.get_last_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
-        Self { member, site, device_id }
+        Self { member, site, name: log.get_device_name(device_id).map(str::to_owned), device_id }
     }
 }
 
 impl fmt::Display for NamedDevice {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?} ({})", self.member, abbreviate_id(self.device_id))
+        write!(formatter, "{:?} ({})", self.member, abbreviate_id(self.device_id))?;
+        self.name.iter().try_for_each(|name| write!(formatter, " on {name:?}"))
     }
 }
 

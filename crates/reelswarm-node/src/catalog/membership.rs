@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reelswarm_log::{Device, DeviceInfo, Member, Role};
+use reelswarm_log::{Device, DeviceInfo, Log, Member, Role};
 
 use super::Catalog;
 use super::views::{DeviceSummary, MemberSummary};
@@ -14,7 +14,7 @@ impl Catalog {
         self.replica.read_log(|log| {
             let summarize_member = |member: Member| {
                 let devices = member.devices.iter().filter_map(|&device_id| log.get_device(device_id));
-                let devices: Vec<_> = devices.map(summarize_device).collect();
+                let devices: Vec<_> = devices.map(|device| summarize_device(log, device)).collect();
                 let is_admin = devices.iter().any(|device| device.is_admin);
                 MemberSummary { name: member.name, member_id: member.member_id.to_string(), is_admin, devices }
             };
@@ -58,7 +58,15 @@ impl Catalog {
     }
 }
 
-fn summarize_device(device: Device) -> DeviceSummary {
+fn summarize_device(log: &Log, device: Device) -> DeviceSummary {
     let DeviceInfo { site, addresses, is_storage, .. } = device.info.cloned().unwrap_or_default();
-    DeviceSummary { device_id: device.device_id, site, addresses, is_admin: device.role == Role::Admin, is_storage }
+    let name = log.get_device_name(device.device_id).map(str::to_owned);
+    DeviceSummary {
+        device_id: device.device_id,
+        name,
+        site,
+        addresses,
+        is_admin: device.role == Role::Admin,
+        is_storage,
+    }
 }

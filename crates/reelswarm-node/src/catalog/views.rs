@@ -61,6 +61,7 @@ pub struct MemberSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeviceSummary {
     pub device_id: DeviceId,
+    pub name: Option<String>,
     pub site: String,
     pub addresses: Vec<String>,
     pub is_admin: bool,

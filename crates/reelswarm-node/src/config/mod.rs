@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use reelswarm_log::{DeviceInfo, MAX_LABEL_BYTES};
-use reelswarm_proto::replica::Settings;
+use reelswarm_proto::replica::{DeviceName, Settings};
 use serde::{Deserialize, Deserializer};
 
 pub use self::address::AdvertisedAddress;
@@ -53,6 +53,8 @@ pub struct Config {
     format_version: Option<i64>,
     #[serde(deserialize_with = "deserialize_site")]
     pub site: String,
+    #[serde(default, deserialize_with = "deserialize_device_name")]
+    pub device_name: Option<String>,
     #[serde(deserialize_with = "address::deserialize_listen_address")]
     pub listen: SocketAddr,
     pub advertise: Option<AdvertisedAddress>,
@@ -137,9 +139,15 @@ impl Config {
         site: &str,
         listen: SocketAddr,
         advertise: Option<&str>,
+        device_name: Option<&str>,
     ) -> Result<(String, Self), NodeError> {
         let listen = listen.to_string();
-        let values = [("site", Some(site)), ("listen", Some(listen.as_str())), ("advertise", advertise)];
+        let values = [
+            ("site", Some(site)),
+            ("listen", Some(listen.as_str())),
+            ("advertise", advertise),
+            ("device_name", device_name),
+        ];
         let lines = values.iter().filter_map(|&(key, value)| Some(format!("{key} = {}\n", toml::Value::from(value?))));
         let text = lines.collect::<String>() + TEMPLATE;
         let config = toml::from_str(&text).map_err(|error| NodeError::new(ErrorKind::Usage, error.message()))?;
@@ -184,6 +192,12 @@ impl Config {
         check_store_volume(directory, &path)
     }
 
+    /// Returns `None` if no name is configured and the host name is not a valid one.
+    pub(crate) fn select_device_name(&self) -> Option<DeviceName> {
+        let read_host_name = || parse_name("host name", hostname::get().ok()?.to_str()?).ok().map(DeviceName::HostName);
+        self.device_name.clone().map(DeviceName::Configured).or_else(read_host_name)
+    }
+
     /// Returns what this device publishes about itself.
     pub(crate) fn build_device_info(&self) -> Result<DeviceInfo, NodeError> {
         let is_storage = self.storage_role == StorageRole::Storage;
@@ -215,12 +229,20 @@ fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String
 }
 
 pub(crate) fn parse_site_name(text: &str) -> Result<String, String> {
-    let site = text.trim();
-    if site.is_empty() || site.len() > MAX_LABEL_BYTES || site.contains(char::is_control) {
-        return Err(format!("site {site:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"));
+    parse_name("site", text)
+}
+
+fn deserialize_device_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    deserialize_text(deserializer, |text| parse_name("device_name", text).map(Some))
+}
+
+fn parse_name(key: &str, text: &str) -> Result<String, String> {
+    let name = text.trim();
+    if name.is_empty() || name.len() > MAX_LABEL_BYTES || name.contains(char::is_control) {
+        return Err(format!("{key} {name:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"));
     }
-    // Names that look equal must not form two sites.
-    Ok(quantity::normalize_whitespace(site))
+    // Names that look equal must be equal.
+    Ok(quantity::normalize_whitespace(name))
 }
 
 fn deserialize_machine_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {

@@ -119,7 +119,8 @@ fn template_examples_are_valid_and_show_the_default_delays() {
 
 #[test]
 fn initial_file_escapes_the_site_and_normalizes_its_spaces() {
-    let (_, config) = Config::render_initial(" São\u{a0}\"P\" \\ #1", "127.0.0.1:7400".parse().unwrap(), None).unwrap();
+    let (_, config) =
+        Config::render_initial(" São\u{a0}\"P\" \\ #1", "127.0.0.1:7400".parse().unwrap(), None, None).unwrap();
     assert_eq!(config.site, "São \"P\" \\ #1");
 }
 

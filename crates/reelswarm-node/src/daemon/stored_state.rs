@@ -73,6 +73,7 @@ pub(super) fn load_state(
     let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
     let mut replica =
         Replica::new(keys, build_settings(config, &machine), stored_state, rand::make_rng(), Duration::ZERO)?;
+    config.select_device_name().into_iter().for_each(|name| replica.set_device_name(name));
     let is_database_empty = replica.detect_empty_start();
     report_restore(&mut replica, restore);
     let is_restored = is_database_empty || restore.database_generation == DatabaseGeneration::Earlier;

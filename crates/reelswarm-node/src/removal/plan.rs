@@ -99,7 +99,7 @@ impl TargetSelector<'_> {
         let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
         let device_ids =
             device_ids.filter(|&id| is_candidate(id) && (member_id.is_none() || log.get_member_id(id) == member_id));
-        select_candidate(device_ids.map(|id| (id, None)), selector, kind).map(RemovalTarget::Device)
+        select_candidate(device_ids.map(|id| (id, log.get_device_name(id))), selector, kind).map(RemovalTarget::Device)
     }
 }
 
@@ -163,7 +163,11 @@ fn select_devices(
         if let (RemovalTarget::Device(device_id), KeptDevices::Selected(selectors)) = (target, kept) {
             let candidates = list_admitted_siblings(log, device_id, &[]);
             let select = |selector: &String| {
-                select_candidate(candidates.iter().map(|&id| (id, None)), selector, &ADMITTED_DEVICES)
+                select_candidate(
+                    candidates.iter().map(|&id| (id, log.get_device_name(id))),
+                    selector,
+                    &ADMITTED_DEVICES,
+                )
             };
             let kept_ids: Result<Vec<_>, _> = selectors.iter().map(select).chain([Ok(replica.device_id())]).collect();
             admitted_ids = list_admitted_siblings(log, device_id, &kept_ids?);

@@ -36,6 +36,7 @@ pub struct NetworkOptions {
     pub site: String,
     pub listen: SocketAddr,
     pub advertise: Option<String>,
+    pub device_name: Option<String>,
 }
 
 /// The device that `init` or `join` created.

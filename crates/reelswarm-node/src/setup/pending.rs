@@ -31,8 +31,12 @@ impl<'a> PendingSetup<'a> {
     /// Derives the device's keys from `salt` and a seed that stays on disk until [`Self::commit`]. A `join` whose
     /// reply was lost therefore retries with the keys that were admitted, and another token gets other keys.
     pub fn begin(directory: &'a DataDirectory, network: &NetworkOptions, salt: &[u8]) -> Result<Self, NodeError> {
-        let (config_text, config) =
-            Config::render_initial(&network.site, network.listen, network.advertise.as_deref())?;
+        let (config_text, config) = Config::render_initial(
+            &network.site,
+            network.listen,
+            network.advertise.as_deref(),
+            network.device_name.as_deref(),
+        )?;
         let device_info = config.build_device_info()?;
         // The first check protects the permissions of an unrelated directory, the second one excludes a race.
         check_unused(directory)?;

@@ -13,7 +13,7 @@ use crate::rpc::{FindSite, RpcError};
 /// Asks the inviting device for the site of the listen address, or else of the advertised one. It does not use `token` up.
 pub fn select_site(token: &str, listen: SocketAddr, advertise: Option<&str>) -> Result<String, NodeError> {
     let token = Token::parse_argument(token)?;
-    let (_, config) = Config::render_initial("unknown", listen, advertise)?;
+    let (_, config) = Config::render_initial("unknown", listen, advertise, None)?;
     let advertised_addresses = config.resolve_advertised_address()?.to_socket_addrs().into_iter().flatten();
     let addresses = [listen].into_iter().chain(advertised_addresses).map(|address| address.ip());
     let mut addresses = Vec::from_iter(addresses.filter(|address| !address.is_unspecified()));

@@ -8,7 +8,7 @@ use super::*;
 use crate::error::ErrorKind;
 
 fn build_options(listen: &str) -> NetworkOptions {
-    NetworkOptions { site: "london".into(), listen: listen.parse().unwrap(), advertise: None }
+    NetworkOptions { site: "london".into(), listen: listen.parse().unwrap(), advertise: None, device_name: None }
 }
 
 fn init_test_group(directory: &DataDirectory) -> Result<Enrollment, NodeError> {

@@ -36,6 +36,7 @@ pub use self::entries::{VerificationJob, VerifiedBatch};
 use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
 use self::origin_record::OriginRecord;
+pub use self::registers::DeviceName;
 use self::registers::RegisterPublisher;
 use self::writer::Writer;
 pub use crate::durability::{
@@ -244,6 +245,11 @@ impl Replica {
     /// input after a start or a sleep. Further calls are harmless, and a wrong clock causes no repair and no deletion.
     pub fn set_wall_time(&mut self, unix_time: Duration, now: Duration) {
         self.durability.set_wall_time(unix_time, now);
+    }
+
+    /// Call it before the first input.
+    pub fn set_device_name(&mut self, name: DeviceName) {
+        self.registers.set_device_name(name);
     }
 
     /// Replaces [`Settings::machine_id`]. A change takes effect with the next input.

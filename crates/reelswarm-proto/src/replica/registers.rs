@@ -1,4 +1,5 @@
-//! Publishes this device's `Holdings`, `DeviceInfo`, `Machine` and `GracePeriod` registers, and detects a clone that writes them too.
+//! Publishes this device's `Holdings`, `DeviceInfo`, `Machine`, `GracePeriod` and `DeviceName` registers, and detects a
+//! clone that writes them too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,11 +37,21 @@ enum RegisterKey {
     HoldingsSlot(u16),
 }
 
+/// The name that a device publishes.
+#[derive(Clone, Debug)]
+pub enum DeviceName {
+    Configured(String),
+    /// Never replaces a published name, because the host name of a laptop changes with its network (I5).
+    HostName(String),
+}
+
 pub(super) struct RegisterPublisher {
     device_info: Option<DeviceInfo>,
     machine_id: Option<MachineId>,
     /// `None` once this process has published it. Its entries are never compacted, so two clones must not alternate.
     grace_period: Option<Duration>,
+    /// Likewise.
+    device_name: Option<DeviceName>,
     /// When the log last had another machine ID for this device.
     machine_change_time: Option<Duration>,
     changed_files: BTreeSet<FileId>,
@@ -61,6 +72,7 @@ impl RegisterPublisher {
     pub fn new(machine_id: Option<MachineId>, grace_period: Duration) -> Self {
         Self {
             grace_period: Some(grace_period),
+            device_name: None,
             machine_id,
             machine_change_time: None,
             device_info: None,
@@ -78,6 +90,11 @@ impl RegisterPublisher {
 
     pub fn set_device_info(&mut self, info: DeviceInfo) {
         self.device_info = Some(info);
+    }
+
+    pub fn set_device_name(&mut self, name: DeviceName) {
+        (self.device_name, self.needs_full_publication) = (Some(name), true);
+        self.schedule_publication(Duration::ZERO);
     }
 
     pub fn set_machine_id(&mut self, machine_id: MachineId, now: Duration) {
@@ -130,7 +147,10 @@ impl RegisterPublisher {
             Some(Payload::Machine { .. }) => RegisterKey::Machine,
             Some(Payload::Holdings(holdings)) => RegisterKey::HoldingsSlot(holdings.slot),
             Some(Payload::GracePeriod { .. }) if is_authored_here => return self.grace_period = None,
-            Some(Payload::GracePeriod { .. }) => return self.schedule_full_publication(now),
+            Some(Payload::DeviceName { .. }) if is_authored_here => return self.device_name = None,
+            Some(Payload::GracePeriod { .. } | Payload::DeviceName { .. }) => {
+                return self.schedule_full_publication(now);
+            }
             _ => return,
         };
         if is_authored_here {
@@ -202,6 +222,12 @@ impl RegisterPublisher {
         entries.extend(self.device_info.clone().and_then(|info| author.set_device_info(info).ok()).unwrap_or_default());
         entries.extend(self.machine_id.and_then(|id| author.set_machine_id(id).ok()).unwrap_or_default());
         entries.extend(self.grace_period.and_then(|period| author.set_grace_period(period).ok()).unwrap_or_default());
+        let name = match &self.device_name {
+            Some(DeviceName::Configured(name)) => Some(name),
+            Some(DeviceName::HostName(name)) if core.log.get_device_name(core.device_id).is_none() => Some(name),
+            _ => None,
+        };
+        entries.extend(name.and_then(|name| author.set_device_name(name).ok()).unwrap_or_default());
         entries
     }
 

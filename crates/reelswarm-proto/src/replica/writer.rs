@@ -80,7 +80,8 @@ impl Writer {
 /// Whether the user is told if no other device has an entry of `kind`. Shares have receipts instead.
 fn is_propagation_reported(kind: EntryKind) -> bool {
     use EntryKind::{
-        Abandon, Admit, DeviceInfo, GracePeriod, Holdings, Invite, Loss, Machine, Offer, Rekey, Share, Withhold,
+        Abandon, Admit, DeviceInfo, DeviceName, GracePeriod, Holdings, Invite, Loss, Machine, Offer, Rekey, Share,
+        Withhold,
     };
     !matches!(
         kind,
@@ -96,6 +97,7 @@ fn is_propagation_reported(kind: EntryKind) -> bool {
             | Machine
             | Withhold
             | GracePeriod
+            | DeviceName
     )
 }
 

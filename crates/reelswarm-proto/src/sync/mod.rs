@@ -106,6 +106,7 @@ impl From<EntryKind> for EntryClass {
             | EntryKind::Loss
             | EntryKind::Unwatch
             | EntryKind::Site
+            | EntryKind::DeviceName
             | EntryKind::Withhold => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::GracePeriod | EntryKind::Unknown => EntryClass::Background,
         }

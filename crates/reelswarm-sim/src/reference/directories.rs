@@ -63,7 +63,7 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
         ("week-old", &daemon_devices[1], client_listen, &week_old_log),
         ("empty", &daemon_devices[1], client_listen, &empty_log),
     ] {
-        let network = NetworkOptions { site: DAEMON_SITE.to_owned(), listen, advertise: None };
+        let network = NetworkOptions { site: DAEMON_SITE.to_owned(), listen, advertise: None, device_name: None };
         let (directory, device) = (DataDirectory::new(output_directory.join(name)), device.clone());
         import_device(&directory, device.signing_key, device.agreement_key, log, &network)?;
     }

@@ -73,7 +73,7 @@ impl DemoGroup {
         // Holding the port keeps outgoing connections from taking it before the daemon starts.
         let port_reservation = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).map_err(describe_error)?;
         let listen = port_reservation.local_addr().map_err(describe_error)?;
-        let network = NetworkOptions { site: site.to_owned(), listen, advertise: None };
+        let network = NetworkOptions { site: site.to_owned(), listen, advertise: None, device_name: None };
         self.enroll_device(directory.clone(), member.clone(), network).await?;
         drop(port_reservation);
         let log_path = directory.path().with_extension("log");

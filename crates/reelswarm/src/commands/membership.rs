@@ -29,13 +29,14 @@ fn render_members(reply: &MemberList) -> String {
                 member.name.clone(),
                 abbreviate_id(&member.member_id),
                 abbreviate_id(device.device_id),
+                device.name.clone().unwrap_or_default(),
                 device.site.clone(),
                 device.addresses.join(", "),
                 roles.into_iter().flatten().collect::<Vec<_>>().join(", "),
             ]
         })
     });
-    render_table(["MEMBER", "MEMBER ID", "DEVICE", "SITE", "ADDRESS", "ROLE"], rows, "No members.")
+    render_table(["MEMBER", "MEMBER ID", "DEVICE", "NAME", "SITE", "ADDRESS", "ROLE"], rows, "No members.")
 }
 
 /// The token is alone on stdout, so that a shell can capture it.

@@ -27,7 +27,7 @@ const MAX_BUFFERED_LOG_LINE_COUNT: usize = 10_000;
 
 impl NetworkArguments {
     pub(super) fn into_options(self, site: String) -> NetworkOptions {
-        NetworkOptions { site, listen: self.listen, advertise: self.advertise }
+        NetworkOptions { site, listen: self.listen, advertise: self.advertise, device_name: self.device_name }
     }
 }
 
@@ -134,6 +134,7 @@ pub async fn print_config(directory: &DataDirectory, format: Format) -> CommandR
     let scrub_rate_suffix = if config.scrub_rate == ScrubRate::Automatic { ", or more for a large store" } else { "" };
     let settings = [
         ("site", describe_text(config.site.clone())),
+        ("device_name", (json!(config.device_name), config.device_name.clone().unwrap_or("detected".to_owned()))),
         ("listen", describe_text(config.listen.to_string())),
         ("advertise", describe_text(config.resolve_advertised_address()?)),
         ("store_directory", describe_text(config.resolve_store_path(directory).display().to_string())),

@@ -128,7 +128,7 @@ function renderDevice(member, device) {
   const confirmRemoval = () =>
     openRemoval(`device ${formatId(device_id)} of ${member.name}`, { device: device_id }, device.is_admin);
   const isRemovable = state.status.is_admin && member.devices.length > 1 && !isOwnDevice(device);
-  const properties = [site, ...addresses, is_storage && "storage", isOwnDevice(device) && "this device"];
+  const properties = [device.name, site, ...addresses, is_storage && "storage", isOwnDevice(device) && "this device"];
   return createElement(
     "div.inline.muted",
     { "data-key": device_id },
