@@ -49,7 +49,7 @@ impl<D: SwarmDirectory> Swarm<D> {
     }
 
     pub fn list_peers(&self, swarm_id: SwarmId) -> Vec<DeviceId> {
-        self.files.get(&swarm_id).iter().flat_map(|file| &file.exchange.peers).map(|peer| peer.id).collect()
+        self.files.get(&swarm_id).iter().flat_map(|file| file.exchange.peers.iter()).map(|peer| peer.id).collect()
     }
 
     /// Claims the piece again without a ban, since this device's base may be the cause.

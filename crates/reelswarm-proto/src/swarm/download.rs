@@ -9,6 +9,7 @@ use super::exchange::{Exchange, MAX_OFFER_COUNT};
 use super::link_scheduler::Direction;
 use super::message::{Answer, PieceHeader};
 use super::peer::{Peer, PieceInFlight, remove_piece};
+use super::peer_table::{PeerMask, PeerTotals};
 use super::piece_picker::Candidates;
 use super::piece_set::Stripes;
 use super::window::Route;
@@ -80,19 +81,19 @@ impl Exchange {
     /// Leaves an offer unanswered while the disk is behind, many claims of its sender are late, or the import window is full.
     /// Imports come first, since the whole site waits for them.
     pub fn answer_offers(&mut self, context: &mut Context<'_>) {
-        let mut claim_counts = self.count_by_route(|peer| peer.claims.len().saturating_sub(peer.is_source.into()));
-        if !self.is_yielding
-            && !self.delta_mode.is_loading(context.now)
-            && self.peers.iter().any(|peer| !peer.received_offers.is_empty())
-        {
+        let PeerTotals { mut claim_counts, senders, .. } = *self.peers.compute_totals(context.now);
+        if !self.is_yielding && !self.delta_mode.is_loading(context.now) && !senders.is_empty() {
             let is_paused = context.downlink.is_paused(self.swarm_id, context.now);
             let [import_size, mesh_size] = [Route::Import, Route::Mesh]
                 .map(|route| context.downlink.compute_window_size(self.swarm_id, route, context.now));
             // Claims wait behind this device's uploads, so a smaller window would download less than it uploads.
             let mesh_size = mesh_size.max(self.compute_upload_window_size(Route::Mesh, context));
             while claim_counts.iter().sum::<usize>() + self.picker.storing_count() < self.max_buffered_count
-                && let Some(peer_index) =
-                    self.select_sender(is_paused || claim_counts[Route::Import as usize] < import_size, context)
+                && let Some(peer_index) = self.select_sender(
+                    senders,
+                    is_paused || claim_counts[Route::Import as usize] < import_size,
+                    context,
+                )
             {
                 let peer = &self.peers[peer_index];
                 let route = peer.get_route(self.is_source);
@@ -116,14 +117,14 @@ impl Exchange {
 
     /// Returns the peer whose offer is answered next. The first claim from each source is outside the window, so that
     /// one seeder cannot take the window from the others.
-    fn select_sender(&self, can_import: bool, context: &mut Context<'_>) -> Option<usize> {
+    fn select_sender(&self, senders: PeerMask, can_import: bool, context: &mut Context<'_>) -> Option<usize> {
         let mut can_answer = |peer: &Peer| {
             !peer.received_offers.is_empty()
                 && is_delivering(peer)
                 && (can_import || peer.is_mesh() || (peer.is_source && peer.claims.is_empty()))
                 && context.budgets.request_tokens(self.get_flow_key(Direction::Down, peer), context.now)
         };
-        let senders = self.peers.iter().enumerate().filter(|(_, peer)| can_answer(peer));
+        let senders = senders.map(|index| (index, &self.peers[index])).filter(|(_, peer)| can_answer(peer));
         senders
             .min_by_key(|(_, peer)| (peer.is_mesh(), peer.is_in_zone(), peer.claims.len(), peer.last_message_time))
             .map(|(peer_index, _)| peer_index)
@@ -187,7 +188,8 @@ impl Exchange {
     }
 
     pub fn handle_withdrawal(&mut self, peer_id: DeviceId, index: u32) {
-        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == peer_id) else { return };
+        let Some(peer_index) = self.find_peer(peer_id) else { return };
+        let peer = &mut self.peers[peer_index];
         peer.pieces.remove(index);
         remove_piece(&mut peer.late_claims, index);
         if remove_piece(&mut peer.claims, index).is_some() {
@@ -233,9 +235,8 @@ impl Exchange {
     }
 
     fn request_piece_offers(&mut self, index: u32) {
-        let can_send =
-            |peer: &&mut Peer| peer.pieces.contains(index) && peer.sent_interest.stripes.contains_piece(index);
-        self.peers.iter_mut().filter(can_send).for_each(Peer::request_offers);
+        let can_send = |peer: &Peer| peer.pieces.contains(index) && peer.sent_interest.stripes.contains_piece(index);
+        self.peers.update_peers(can_send, Peer::request_offers);
     }
 }
 

@@ -13,10 +13,12 @@ use super::bottleneck::{BottleneckMeter, find_bottleneck};
 use super::budget::FlowKey;
 use super::capacity::CapacityMeter;
 use super::delta::DeltaMode;
+use super::interest_policy::InterestPolicy;
 use super::link_scheduler::Direction;
-use super::message::{Interest, SwarmId, SwarmMessage, Update};
+use super::message::{SwarmId, SwarmMessage, Update};
 use super::meter::{MovingAverage, RateMeter};
 use super::peer::Peer;
+use super::peer_table::{MAX_PEER_COUNT, PeerTable};
 use super::piece_picker::PiecePicker;
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::profile::Profile;
@@ -39,8 +41,6 @@ const SLOW_UPLINK_RATIO: f64 = 0.45;
 /// The thresholds of `slow_fraction`. An uplink becomes slow within a second, and recovers within three.
 const SLOW_START_FRACTION: f64 = 0.6;
 const SLOW_END_FRACTION: f64 = 0.02;
-/// Above the 8 importers of each of 12 sites. At the limit, a new peer replaces the least active one.
-const MAX_PEER_COUNT: usize = 128;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Closes a peer from which nothing has arrived for this long. Discovery opens it again if it is needed.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(45);
@@ -66,14 +66,16 @@ pub struct Exchange {
     pub stored_order: Vec<u32>,
     pub has_dropped_pieces: bool,
     pub last_progress_time: Duration,
-    pub peers: Vec<Peer>,
+    pub peers: PeerTable,
+    /// The policy that was last applied to all peers.
+    pub interest_policy: Option<InterestPolicy>,
     pub picker: PiecePicker,
     pub router: StripeRouter,
     pub bottleneck: BottleneckMeter,
     /// Of this device's own download.
     pub demand: Demand,
     /// The stripes that this device accepts from its mesh, which is one for a relay, and from outside it.
-    mesh_stripes: Stripes,
+    pub mesh_stripes: Stripes,
     pub import_stripes: Stripes,
     /// The stripes that it accepts from the neighbours in other zones.
     pub zone_stripes: Stripes,
@@ -120,7 +122,8 @@ impl Exchange {
             stored_order: Vec::new(),
             has_dropped_pieces: false,
             last_progress_time: now,
-            peers: Vec::new(),
+            peers: PeerTable::new(is_source),
+            interest_policy: None,
             picker: PiecePicker::new(layout.piece_count()),
             router: StripeRouter::new(layout, is_source),
             bottleneck: BottleneckMeter::default(),
@@ -197,18 +200,12 @@ impl Exchange {
         self.ban_end_times.contains_key(&peer_id)
     }
 
-    pub fn count_by_route(&self, count_pieces: impl Fn(&Peer) -> usize) -> [usize; 2] {
-        let mut counts = [0; 2];
-        self.peers.iter().for_each(|peer| counts[peer.get_route(self.is_source) as usize] += count_pieces(peer));
-        counts
-    }
-
     pub fn get_flow_key(&self, direction: Direction, peer: &Peer) -> FlowKey {
         FlowKey { direction, is_same_site: peer.is_same_site, swarm_id: self.swarm_id }
     }
 
     pub fn find_peer(&self, peer_id: DeviceId) -> Option<usize> {
-        self.peers.iter().position(|peer| peer.id == peer_id)
+        self.peers.find_peer(peer_id)
     }
 
     pub fn add_stored_piece(&mut self, index: u32, now: Duration) {
@@ -220,13 +217,15 @@ impl Exchange {
         self.picker.record_stored_piece(index);
         self.router.record_stored_piece(index, now);
         let is_first_copy = self.router.is_first_copy(index);
-        for peer in self.peers.iter_mut().filter(|peer| is_first_copy || peer.is_mesh() || peer.needs_relay) {
-            peer.add_useful_piece(index);
+        let is_receiver =
+            |peer: &Peer| (is_first_copy || peer.is_mesh() || peer.needs_relay) && peer.can_use_piece(index);
+        self.peers.update_peers(is_receiver, |peer| {
+            peer.useful_pieces.insert(index);
             // Nobody else can have offered such a piece to the peer.
-            if is_first_copy && peer.useful_pieces.contains(index) {
+            if is_first_copy {
                 peer.next_offer_time = Duration::ZERO;
             }
-        }
+        });
     }
 
     /// Opens an exchange with `peer_id`, unless there is one. `is_holder` marks a presumed source.
@@ -349,9 +348,11 @@ impl Exchange {
     /// Answers offers, makes offers and sends the resulting updates. Runs at the end of every event.
     pub fn advance(&mut self, context: &mut Context<'_>) {
         self.update_interests();
+        // What changes from here on, such as the end of a probe, decides the interests of the next event.
+        let changed_peers = self.peers.take_changes();
         self.answer_offers(context);
         self.make_offers(context);
-        for peer_index in 0..self.peers.len() {
+        for peer_index in changed_peers.union(self.peers.changed_peers()) {
             let peer = &self.peers[peer_index];
             if peer.is_open && peer.pending_update != Update::default() {
                 self.send_update(peer_index, context);
@@ -427,7 +428,7 @@ impl Exchange {
         self.router.handle_tick(&self.peers, window_size, lag_count, context);
         while let Some(index) = self.router.pop_released_piece(context.now) {
             if self.stored_pieces.contains(index) {
-                self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| peer.add_useful_piece(index));
+                self.peers.update_peers(|peer| !peer.is_mesh(), |peer| peer.add_useful_piece(index));
             }
         }
         for peer_index in 0..self.peers.len() {
@@ -449,7 +450,7 @@ impl Exchange {
         let now = context.now;
         let piece_count = self.layout.piece_count();
         let is_holder = !self.is_fetching();
-        for peer in &mut self.peers {
+        for peer in self.peers.iter_mut() {
             let is_peer_holder = peer.is_holder(piece_count);
             let (own_stripes, peer_stripes) = (peer.sent_interest.stripes.0, peer.interest.stripes.0);
             let needed_stripes = if is_holder || is_peer_holder || peer.is_in_other_zone {
@@ -483,12 +484,13 @@ impl Exchange {
     }
 
     pub fn remove_peer(&mut self, peer_id: DeviceId) -> Option<Peer> {
-        let peer = self.peers.swap_remove(self.find_peer(peer_id)?);
+        let peer = self.peers.remove_peer(self.find_peer(peer_id)?);
         peer.sent_offers.iter().for_each(|offer| self.router.restore_suggestion(offer.suggested_index, &peer.pieces));
         peer.claims.iter().for_each(|claim| self.release_claim(claim.index));
         Some(peer)
     }
 
+    /// At the limit, the new peer replaces the least active one.
     fn add_peer(&mut self, peer_id: DeviceId, context: &mut Context<'_>) -> usize {
         if self.peers.len() == MAX_PEER_COUNT
             && let Some(peer) = self.peers.iter().min_by_key(|peer| peer.last_message_time)
@@ -496,8 +498,7 @@ impl Exchange {
             self.close_peer(peer.id, context);
         }
         let is_same_site = context.directory.is_same_site(peer_id);
-        self.peers.push(Peer::new(peer_id, is_same_site, self.layout, context.now));
-        self.peers.len() - 1
+        self.peers.add_peer(Peer::new(peer_id, is_same_site, self.layout, context.now))
     }
 
     fn send_open(&mut self, peer_index: usize, is_reply: bool, context: &mut Context<'_>) {
@@ -505,30 +506,6 @@ impl Exchange {
         let update = self.take_update(peer_index, context.now);
         let message = SwarmMessage::Open { file_id: self.file_id, is_reply, is_source: self.is_source, update };
         context.send(self.peers[peer_index].id, message);
-    }
-
-    fn update_interests(&mut self) {
-        let is_fetching = self.is_fetching();
-        let ignores_zones = self.is_mesh_stalled || self.is_selective();
-        for peer in &mut self.peers {
-            peer.is_in_other_zone = peer.is_open
-                && peer.get_route(self.is_source) == Route::Mesh
-                && peer.get_profile().zone != self.profile.zone;
-            if peer.needs_profile(self.profile) {
-                peer.pending_update.profile = Appended(Some(self.profile));
-            }
-            let stripes = match (is_fetching, peer.is_mesh()) {
-                (false, _) => Stripes::NONE,
-                _ if peer.is_relay && self.delta_mode == DeltaMode::Rebuilding => Stripes::NONE,
-                _ if peer.is_in_other_zone && !peer.is_probed() && !ignores_zones => self.zone_stripes,
-                (true, true) => self.mesh_stripes,
-                (true, false) => self.import_stripes,
-            };
-            let interest = Interest { stripes, demand: self.demand, has_slow_uplink: self.has_slow_uplink };
-            if std::mem::replace(&mut peer.sent_interest, interest) != interest {
-                peer.pending_update.interest = Some(interest);
-            }
-        }
     }
 
     fn send_update(&mut self, peer_index: usize, context: &mut Context<'_>) {

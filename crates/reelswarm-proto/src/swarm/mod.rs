@@ -18,6 +18,7 @@ mod download;
 mod exchange;
 mod import_fitness;
 mod importer_judge;
+mod interest_policy;
 mod link_scheduler;
 mod log_precedence;
 mod message;
@@ -26,6 +27,7 @@ mod open_requests;
 mod path_graph;
 mod peer;
 mod peer_link;
+mod peer_table;
 mod piece_picker;
 mod piece_set;
 mod priority_ranges;
@@ -249,8 +251,7 @@ impl<D: SwarmDirectory> Swarm<D> {
 
     /// Returns whether a peer lacks the piece and accepts it from this device.
     pub fn is_piece_needed(&self, swarm_id: SwarmId, index: u32) -> bool {
-        let is_lacking = |peer: &Peer| peer.interest.stripes.contains_piece(index) && !peer.pieces.contains(index);
-        self.files.get(&swarm_id).is_some_and(|file| file.exchange.peers.iter().any(is_lacking))
+        self.files.get(&swarm_id).is_some_and(|file| file.exchange.peers.iter().any(|peer| peer.can_use_piece(index)))
     }
 
     /// In bytes per second.

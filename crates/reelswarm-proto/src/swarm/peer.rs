@@ -178,7 +178,7 @@ impl Peer {
             && self.rate_order.is_ge()
             && !self.interest.has_slow_uplink
             && self.late_claims.is_empty()
-            && self.count_timely_slots(now) == self.count_upload_slots()
+            && self.count_timely_slots(now).0 == self.count_upload_slots()
     }
 
     /// One report can stand for several pieces, so the list drops those that exceed the pieces in flight.
@@ -192,11 +192,15 @@ impl Peer {
         self.sent_offers.len() + self.uploads.len()
     }
 
-    pub fn count_timely_slots(&self, now: Duration) -> usize {
+    /// Returns the number of slots that have not timed out, and the time after which the next one has.
+    pub fn count_timely_slots(&self, now: Duration) -> (usize, Duration) {
         let min_time = now.saturating_sub(self.upload_timeout);
-        self.count_upload_slots()
-            - self.sent_offers.iter().take_while(|offer| offer.time < min_time).count()
-            - self.uploads.iter().take_while(|upload| upload.time < min_time).count()
+        let offer_index = self.sent_offers.iter().take_while(|offer| offer.time < min_time).count();
+        let upload_index = self.uploads.iter().take_while(|upload| upload.time < min_time).count();
+        let offer_time = self.sent_offers.get(offer_index).map_or(Duration::MAX, |offer| offer.time);
+        let upload_time = self.uploads.get(upload_index).map_or(Duration::MAX, |upload| upload.time);
+        let expiry_time = offer_time.min(upload_time).saturating_add(self.upload_timeout);
+        (self.count_upload_slots() - offer_index - upload_index, expiry_time)
     }
 
     /// Returns how many more offers the peer could answer with a claim, as far as this device knows.
@@ -204,8 +208,12 @@ impl Peer {
         (self.useful_pieces.len() as usize).saturating_sub(self.sent_offers.len())
     }
 
+    pub fn can_use_piece(&self, index: u32) -> bool {
+        self.interest.stripes.contains_piece(index) && !self.pieces.contains(index)
+    }
+
     pub fn add_useful_piece(&mut self, index: u32) {
-        if self.interest.stripes.contains_piece(index) && !self.pieces.contains(index) {
+        if self.can_use_piece(index) {
             self.useful_pieces.insert(index);
         }
     }

@@ -20,7 +20,7 @@ impl Exchange {
             context.learned_link.zone = zone;
             // What was measured behind a congested switch says nothing about this device's uplink or its new paths.
             (self.has_slow_uplink, self.slow_fraction) = Default::default();
-            for peer in &mut self.peers {
+            for peer in self.peers.iter_mut() {
                 peer.path.clear_samples();
                 peer.probe_count = 0;
             }
@@ -43,7 +43,7 @@ impl Exchange {
         }
         let receivers = self.peers.iter().filter(|peer| peer.is_fetching());
         let top_rate = receivers.map(|peer| peer.get_profile().proven_rate).max().unwrap_or_default();
-        for peer in &mut self.peers {
+        for peer in self.peers.iter_mut() {
             let profile = peer.get_profile();
             let is_slower = profile.is_slower_than(self.profile.proven_rate);
             peer.rate_order = self.profile.is_slower_than(profile.proven_rate).cmp(&is_slower);

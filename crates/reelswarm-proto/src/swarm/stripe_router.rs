@@ -15,6 +15,7 @@ use reelswarm_crypto::PieceLayout;
 
 use super::Context;
 use super::peer::Peer;
+use super::peer_table::PeerTable;
 use super::piece_set::{PieceSet, Stripes};
 use super::priority_ranges::PriorityRanges;
 
@@ -187,7 +188,7 @@ impl StripeRouter {
     /// Picks a piece that has never left this site, and one of `peer_indexes` that relays it to the remaining sites.
     pub fn suggest_unexported_piece(
         &mut self,
-        peers: &mut [Peer],
+        peers: &mut PeerTable,
         peer_indexes: &[usize],
         context: &mut Context<'_>,
     ) -> Option<(usize, u32)> {
@@ -202,8 +203,8 @@ impl StripeRouter {
             self.last_export_time = context.now;
             if !self.is_source {
                 let relay = peers[peer_index].id;
-                let others = peers.iter_mut().filter(|peer| peer.id != relay && !peer.is_same_site);
-                others.for_each(|peer| _ = peer.useful_pieces.remove(index));
+                let is_other = |peer: &Peer| peer.id != relay && !peer.is_same_site;
+                peers.update_peers(is_other, |peer| _ = peer.useful_pieces.remove(index));
                 self.withheld_pieces.push_back((index, context.now));
             }
             return Some((peer_index, index));

@@ -87,11 +87,13 @@ impl Exchange {
     /// Stops serving a relayed piece. It is not claimed again.
     pub fn withdraw_piece(&mut self, index: u32, context: &mut Context<'_>) {
         self.stored_pieces.remove(index);
-        for peer in &mut self.peers {
-            if peer.useful_pieces.remove(index) {
+        self.peers.update_peers(
+            |peer| peer.useful_pieces.contains(index),
+            |peer| {
+                peer.useful_pieces.remove(index);
                 context.send(peer.id, SwarmMessage::Withdraw(self.swarm_id, index));
-            }
-        }
+            },
+        );
     }
 
     /// Forgets a piece that a reader had in memory. Unlike a relay, it tells every peer, since a later request of either
@@ -99,7 +101,7 @@ impl Exchange {
     pub fn drop_piece(&mut self, index: u32, context: &mut Context<'_>) {
         self.has_dropped_pieces = true;
         self.stored_pieces.remove(index);
-        for peer in &mut self.peers {
+        for peer in self.peers.iter_mut() {
             peer.useful_pieces.remove(index);
             if peer.has_announcement() {
                 context.send(peer.id, SwarmMessage::Withdraw(self.swarm_id, index));
@@ -114,7 +116,8 @@ impl Exchange {
     }
 
     pub fn make_offers(&mut self, context: &mut Context<'_>) {
-        let mut free_counts = self.count_free_slots(context);
+        let has_receiver = !self.peers.find_ready_receivers(context.now).is_empty();
+        let mut free_counts = if has_receiver { self.count_free_slots(context) } else { FreeCounts::default() };
         while free_counts[0] != [0; 2]
             && let Some((peer_index, suggested_index)) = self.select_receiver(free_counts, context)
         {
@@ -126,19 +129,15 @@ impl Exchange {
             self.record_offer(peer_index, suggested_index, context);
             self.peers[peer_index].pending_update.offers.push(suggested_index);
         }
-        context.uplink.set_load(
-            self.swarm_id,
-            self.count_by_route(|peer| peer.count_timely_slots(context.now)),
-            context.now,
-        );
+        let [_, slot_counts] = self.peers.compute_totals(context.now).slot_counts;
+        context.uplink.set_load(self.swarm_id, slot_counts, context.now);
     }
 
     /// Returns the index of a peer, and the piece to suggest to it.
     fn select_receiver(&mut self, free_counts: FreeCounts, context: &mut Context<'_>) -> Option<(usize, Option<u32>)> {
-        let peer_indexes = Vec::from_iter((0..self.peers.len()).filter(|index| {
-            let peer = &self.peers[*index];
-            context.now >= peer.next_offer_time && self.can_take_offer(peer, free_counts, context)
-        }));
+        let receivers = self.peers.find_ready_receivers(context.now);
+        let peer_indexes =
+            Vec::from_iter(receivers.filter(|index| self.can_take_offer(&self.peers[*index], free_counts, context)));
         if let Some((peer_index, index)) = self.router.suggest_unsent_piece(&self.peers, &peer_indexes, context) {
             return Some((peer_index, Some(index)));
         }
@@ -163,23 +162,24 @@ impl Exchange {
         Some((peer_indexes.max_by_key(|index| rank_peer(&self.peers[*index]))?, None))
     }
 
+    /// `peer` must have an unoffered piece.
     fn can_take_offer(&self, peer: &Peer, free_counts: FreeCounts, context: &mut Context<'_>) -> bool {
         let route = peer.get_route(self.is_source);
         free_counts[usize::from(peer.is_deferred)][route as usize] > 0
-            && peer.count_unoffered_pieces() > 0
             && peer.sent_offers.len() < MAX_OFFER_COUNT
-            && peer.count_upload_slots()
-                < context.links.get_link(peer.id).count_credited_pieces(
-                    peer.piece_bytes,
-                    context.uplink.get_window(route),
-                    context.now,
-                )
+            && (peer.count_upload_slots() == 0
+                || peer.count_upload_slots()
+                    < context.links.get_link(peer.id).count_credited_pieces(
+                        peer.piece_bytes,
+                        context.uplink.get_window(route),
+                        context.now,
+                    ))
             && context.budgets.request_tokens(self.get_flow_key(Direction::Up, peer), context.now)
     }
 
-    pub fn compute_upload_window_size(&self, route: Route, context: &Context<'_>) -> usize {
+    pub fn compute_upload_window_size(&mut self, route: Route, context: &Context<'_>) -> usize {
         // A neighbour with a slow uplink takes more than it gives, so the others' uplinks must never be idle.
-        let slow_peer_count = self.count_by_route(|peer| peer.interest.has_slow_uplink.into())[route as usize];
+        let slow_peer_count = self.peers.compute_totals(context.now).slow_uplink_counts[route as usize];
         let size = context.uplink.compute_window_size(self.swarm_id, route, context.now) + slow_peer_count / 2;
         if !self.has_slow_uplink || !self.is_fetching() {
             return size;
@@ -189,18 +189,12 @@ impl Exchange {
         size.min(SLOW_WINDOW_PIECES.max(SLOW_WINDOW_SECONDS * pieces_per_second) as usize)
     }
 
-    fn count_free_slots(&self, context: &Context<'_>) -> FreeCounts {
+    fn count_free_slots(&mut self, context: &Context<'_>) -> FreeCounts {
         let now = context.now;
         if self.is_yielding || self.delta_mode.is_loading(now) || context.uplink.is_paused(self.swarm_id, now) {
             return FreeCounts::default();
         }
-        let mut slot_counts = [[0; 2]; 2];
-        for peer in &self.peers {
-            let (route_index, slot_count) = (peer.get_route(self.is_source) as usize, peer.count_timely_slots(now));
-            slot_counts[usize::from(peer.is_deferred)..]
-                .iter_mut()
-                .for_each(|counts| counts[route_index] += slot_count);
-        }
+        let slot_counts = self.peers.compute_totals(now).slot_counts;
         let [export_size, mesh_size] =
             [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
         let [preferred_counts, [export_count, mesh_count]] = slot_counts.map(|[export_count, mesh_count]| {
@@ -257,8 +251,10 @@ impl Exchange {
 
         let (peer, payload_bytes) = (&self.peers[peer_index], context.uplink.get_payload_bytes(self.swarm_id));
         context.budgets.record_piece(self.get_flow_key(Direction::Up, peer), payload_bytes, now);
-        let is_offer =
-            !self.should_move_slot(peer, context) && self.can_take_offer(peer, self.count_free_slots(context), context);
+        let is_offer = !self.should_move_slot(peer, context) && peer.count_unoffered_pieces() > 0 && {
+            let free_counts = self.count_free_slots(context);
+            self.can_take_offer(&self.peers[peer_index], free_counts, context)
+        };
         if is_offer {
             self.record_offer(peer_index, None, context);
         } else {

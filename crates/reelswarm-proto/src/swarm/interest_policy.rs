@@ -1,0 +1,69 @@
+//! Decides what an exchange accepts from each peer, and when a peer is told of a changed profile.
+
+use super::delta::DeltaMode;
+use super::exchange::Exchange;
+use super::message::Interest;
+use super::peer::Peer;
+use super::piece_set::Stripes;
+use super::profile::Profile;
+use super::traffic_class::Demand;
+use super::window::Route;
+use crate::version::Appended;
+
+/// All inputs of the decision except the peer. While they stay equal, only the peers that have changed are visited.
+#[derive(Clone, Copy, PartialEq)]
+pub struct InterestPolicy {
+    is_source: bool,
+    is_fetching: bool,
+    ignores_zones: bool,
+    ignores_relays: bool,
+    mesh_stripes: Stripes,
+    import_stripes: Stripes,
+    zone_stripes: Stripes,
+    demand: Demand,
+    has_slow_uplink: bool,
+    profile: Profile,
+}
+
+impl InterestPolicy {
+    fn update_peer(&self, peer: &mut Peer) {
+        peer.is_in_other_zone = peer.is_open
+            && peer.get_route(self.is_source) == Route::Mesh
+            && peer.get_profile().zone != self.profile.zone;
+        if peer.needs_profile(self.profile) {
+            peer.pending_update.profile = Appended(Some(self.profile));
+        }
+        let stripes = match (self.is_fetching, peer.is_mesh()) {
+            (false, _) => Stripes::NONE,
+            _ if peer.is_relay && self.ignores_relays => Stripes::NONE,
+            _ if peer.is_in_other_zone && !peer.is_probed() && !self.ignores_zones => self.zone_stripes,
+            (true, true) => self.mesh_stripes,
+            (true, false) => self.import_stripes,
+        };
+        let interest = Interest { stripes, demand: self.demand, has_slow_uplink: self.has_slow_uplink };
+        if std::mem::replace(&mut peer.sent_interest, interest) != interest {
+            peer.pending_update.interest = Some(interest);
+        }
+    }
+}
+
+impl Exchange {
+    pub fn update_interests(&mut self) {
+        let policy = InterestPolicy {
+            is_source: self.is_source,
+            is_fetching: self.is_fetching(),
+            ignores_zones: self.is_mesh_stalled || self.is_selective(),
+            ignores_relays: self.delta_mode == DeltaMode::Rebuilding,
+            mesh_stripes: self.mesh_stripes,
+            import_stripes: self.import_stripes,
+            zone_stripes: self.zone_stripes,
+            demand: self.demand,
+            has_slow_uplink: self.has_slow_uplink,
+            profile: self.profile,
+        };
+        if self.interest_policy.replace(policy) != Some(policy) {
+            self.peers.record_change_of_all();
+        }
+        self.peers.changed_peers().for_each(|peer_index| policy.update_peer(&mut self.peers[peer_index]));
+    }
+}
