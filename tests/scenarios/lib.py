@@ -15,6 +15,7 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 import traceback
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
@@ -116,7 +117,8 @@ class Node:
     def configure(self, **settings):
         self.settings.update(settings)
         with open(self.data + "/config.toml", "w") as f:
-            f.writelines(f'{k} = "{v}"\n' for k, v in self.settings.items())
+            for key, value in self.settings.items():
+                f.write(f"{key} = {value}\n" if key in ("port", "networks") else f'{key} = "{value}"\n')
 
     def start(self, ready=True):
         self.w.log("start", node=self.name)
@@ -306,7 +308,19 @@ class World:
             f.write(os.urandom(size))
         return path
 
-    def add(self, name, device_of=None, inviter=None, admin=False, volume_mb=None, site="london", **settings):
+    def add(
+        self,
+        name,
+        device_of=None,
+        inviter=None,
+        admin=False,
+        volume_mb=None,
+        site="london",
+        finds_address=False,
+        prepare=None,
+        **settings,
+    ):
+        """With `finds_address`, the device gets no `listen`. `prepare` gets the node before its `init` or `join`."""
         index = len(self.nodes) + 1
         node = Node(self, name, device_of.member if device_of else name, index)
         os.mkdir(node.home)
@@ -323,7 +337,9 @@ class World:
             f"addr add {node.ip}/24 dev e\nlink set dev e up\nlink set lo up\nroute add default via 10.77.{index}.1\n",
         )
         sh("ip -b -", f"addr add 10.77.{index}.1/24 dev v{index}\nlink set v{index} up\n")
-        place = ["--site", site, "--listen", f"{node.ip}:26000"]
+        if prepare:
+            prepare(node)
+        place = ["--site", site] + ([] if finds_address else ["--listen", f"{node.ip}:26000"])
         began = self.now()
         if not self.nodes:
             result = node.cli("init", "--group", "g", "--name", name, *place)
@@ -334,7 +350,8 @@ class World:
             )
         assert result[0] == 0, result
         self.log("joined", node=name, member=node.member, began=began)
-        node.settings = dict(site=site, listen=f"{node.ip}:26000", **{**self.settings, **settings})
+        with open(node.data + "/config.toml", "rb") as f:
+            node.settings = {**tomllib.load(f), **self.settings, **settings}
         node.configure()
         self.nodes.append(node)
         assert node.start(), f"{name} did not become ready"

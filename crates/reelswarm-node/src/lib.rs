@@ -21,6 +21,7 @@ pub mod fleet;
 pub mod jobs;
 mod local_path;
 mod name_pattern;
+mod network;
 mod quantity;
 pub mod removal;
 pub mod replica;

@@ -10,9 +10,8 @@ use reelswarm_crypto::{AgreementKey, FileKey, ShareKind, ShareNumber};
 use reelswarm_log::Role;
 use reelswarm_log::{Author, FileDescription, JoinRequest, Keyring, Log, VerifiedEntry, create_group};
 use tempfile::TempDir;
-use tokio::net::TcpListener;
 
-use crate::config::Config;
+use crate::config::{Config, Listen};
 use crate::daemon::Components;
 use crate::data_directory::{DataDirectory, DeviceIdentity};
 use crate::setup::{NetworkOptions, import_device};
@@ -71,14 +70,14 @@ impl Admin {
         let directory = DataDirectory::new(root.path());
         let network = NetworkOptions {
             site: "london".into(),
-            listen: "127.0.0.1:7400".parse().unwrap(),
+            listen: Listen::Address("127.0.0.1:7400".parse().unwrap()),
             advertise: None,
             device_name: None,
         };
         import_device(&directory, signing_key, agreement_key, &self.log, &network).unwrap();
         let (identity, config) = (DeviceIdentity::load(&directory).unwrap(), Config::load(&directory).unwrap());
-        let (listener, tasks) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), BackgroundTasks::default());
-        let (components, link_events, _) = Components::open(&directory, &identity, &config, listener).unwrap();
+        let tasks = BackgroundTasks::default();
+        let (components, link_events, _) = Components::open(&directory, &identity, &config).unwrap();
         components.transfers.stagings().finish_loading_jobs();
         tasks.spawn(components.run_driver(link_events, std::future::pending::<()>(), &tasks));
         TestNode { components, _tasks: tasks, root }

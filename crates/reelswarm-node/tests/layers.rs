@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 const LAYERS: &[&[&str]] = &[
     &["text", "wall_clock", "quantity", "tasks", "accept_retry"],
     &["error"],
-    &["blocking", "name_pattern", "sites"],
+    &["blocking", "name_pattern", "network", "sites"],
     &["local_path", "transport"],
     &["data_directory"],
     &["config"],

@@ -71,8 +71,8 @@ async fn flood_peers(flooder: Arc<Flooder>, duration: Duration) -> Result<FloodR
     let own_addresses = flooder.locate_peer(own_device).unwrap_or_default().addresses;
     anyhow::ensure!(!own_addresses.is_empty(), "device {own_device} has published no address; run its daemon first");
     let listener = TcpListener::bind(&own_addresses[0]).await?;
-    let (transport, mut events) =
-        Transport::start(listener, &flooder.signing_key, flooder.clone(), RateLimits::default());
+    let (transport, mut events) = Transport::start(&flooder.signing_key, flooder.clone(), RateLimits::default());
+    let _listener = transport.accept_connections(listener);
 
     let mut next_number = 0;
     let mut send_entries = |peer| {

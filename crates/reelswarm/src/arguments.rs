@@ -317,10 +317,13 @@ pub struct DemoArguments {
 
 #[derive(Args)]
 pub struct NetworkArguments {
-    /// The address on which the daemon accepts other devices
-    #[arg(long, value_name = "IP:PORT")]
-    pub listen: SocketAddr,
-    /// The address that other devices dial [default: the listen address]
+    /// The port on which the daemon accepts other devices
+    #[arg(long, value_name = "N", default_value_t = config::DEFAULT_PORT, value_parser = value_parser!(u16).range(1..))]
+    pub port: u16,
+    /// Accept other devices only on this address [default: this machine's addresses in the group's networks]
+    #[arg(long, value_name = "IP:PORT", conflicts_with = "port")]
+    pub listen: Option<SocketAddr>,
+    /// The address that other devices dial [default: the addresses on which the daemon listens]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub advertise: Option<String>,
     /// What other members call this device [default: the host name]

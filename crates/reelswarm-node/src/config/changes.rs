@@ -20,6 +20,8 @@ impl PendingChanges {
         Self {
             needs_reload: list_keys(&[
                 ("listen", reloaded.listen != edited.listen),
+                ("port", reloaded.port != edited.port),
+                ("networks", reloaded.networks != edited.networks),
                 ("advertise", reloaded.advertise != edited.advertise),
                 ("lan_rate_limit", reloaded.lan_bytes_per_second != edited.lan_bytes_per_second),
                 ("wan_rate_limit", reloaded.wan_bytes_per_second != edited.wan_bytes_per_second),

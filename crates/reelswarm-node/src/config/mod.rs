@@ -1,6 +1,7 @@
 //! The `config.toml` of a data directory. `docs/configuration.md` describes every key.
 
 mod address;
+mod address_plan;
 mod changes;
 mod rule_checks;
 mod rules;
@@ -11,15 +12,17 @@ mod tests;
 
 use std::fs;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use reelswarm_log::{DeviceInfo, MAX_LABEL_BYTES};
+use ipnet::IpNet;
+use reelswarm_log::{DeviceInfo, MAX_LABEL_BYTES, Sites};
 use reelswarm_proto::replica::{DeviceName, Settings};
 use serde::{Deserialize, Deserializer};
 
-pub use self::address::AdvertisedAddress;
+pub use self::address::{AdvertisedAddress, DEFAULT_PORT, Listen};
+pub(crate) use self::address_plan::AddressPlan;
 pub use self::changes::PendingChanges;
 use self::rule_checks::check_distinct_rules;
 pub(crate) use self::rule_checks::{RuleDefinition, check_directories, compute_rule_id};
@@ -27,6 +30,7 @@ pub use self::rules::{Label, Subscription, Watch};
 pub use self::scrub_rate::ScrubRate;
 use crate::data_directory::{DataDirectory, check_store_volume, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
+use crate::network::find_local_address;
 use crate::quantity::{self, deserialize_text};
 pub use crate::quantity::{check_decimal_point, parse_duration, parse_rate, parse_size};
 use crate::transport::RateLimits;
@@ -55,8 +59,13 @@ pub struct Config {
     pub site: String,
     #[serde(default, deserialize_with = "deserialize_device_name")]
     pub device_name: Option<String>,
-    #[serde(deserialize_with = "address::deserialize_listen_address")]
-    pub listen: SocketAddr,
+    /// Without it, the device listens on `port` of the addresses that it finds.
+    #[serde(default, deserialize_with = "address::deserialize_listen_address")]
+    pub listen: Option<SocketAddr>,
+    port: Option<NonZeroU16>,
+    /// The networks that count as the group's, in addition to those of its sites.
+    #[serde(default, deserialize_with = "address::deserialize_networks")]
+    pub networks: Vec<IpNet>,
     pub advertise: Option<AdvertisedAddress>,
     /// Relative to the data directory unless it is absolute.
     #[serde(default, deserialize_with = "deserialize_store_directory")]
@@ -84,7 +93,7 @@ pub struct Config {
     pub scrub_rate: ScrubRate,
     #[serde(default = "get_default_scrub_interval", deserialize_with = "quantity::deserialize_interval")]
     pub scrub_interval: Duration,
-    #[serde(default, deserialize_with = "deserialize_metrics_address")]
+    #[serde(default, deserialize_with = "address::deserialize_listen_address")]
     pub metrics_listen: Option<SocketAddr>,
     #[serde(default, rename = "subscription")]
     pub subscriptions: Vec<Subscription>,
@@ -119,6 +128,12 @@ impl Config {
         let text = fs::read_to_string(&path).map_err(describe_io_error("read", &path))?;
         let config =
             Self::parse_text(&text).map_err(|reason| NodeError::other(format!("{}: {reason}", path.display())))?;
+        if let (Some(listen), Some(port)) = (config.listen, config.port.map(u16::from))
+            && listen.port() != port
+        {
+            let message = format!("`listen` is \"{listen}\", but `port` is {port}; remove one of them");
+            return Err(NodeError::other(format!("{}: {message}", path.display())));
+        }
         check_distinct_rules(&config.subscriptions)?;
         check_distinct_rules(&config.watches)?;
         check_directories(&config.subscriptions, &config.watches, DIRECTORY_CHECK_TIMEOUT).map(|()| config)
@@ -137,31 +152,51 @@ impl Config {
     /// Returns the text of a new configuration file and its parsed form.
     pub(crate) fn render_initial(
         site: &str,
-        listen: SocketAddr,
+        listen: Listen,
         advertise: Option<&str>,
         device_name: Option<&str>,
+        networks: &[IpNet],
     ) -> Result<(String, Self), NodeError> {
-        let listen = listen.to_string();
-        let values = [
-            ("site", Some(site)),
-            ("listen", Some(listen.as_str())),
-            ("advertise", advertise),
-            ("device_name", device_name),
+        let networks = Vec::from_iter(networks.iter().map(IpNet::to_string));
+        let values: [(&str, Option<toml::Value>); 5] = [
+            ("site", Some(site.into())),
+            match listen {
+                Listen::Port(port) => ("port", Some(i64::from(port).into())),
+                Listen::Address(address) => ("listen", Some(address.to_string().into())),
+            },
+            ("networks", (!networks.is_empty()).then(|| networks.into())),
+            ("advertise", advertise.map(toml::Value::from)),
+            ("device_name", device_name.map(toml::Value::from)),
         ];
-        let lines = values.iter().filter_map(|&(key, value)| Some(format!("{key} = {}\n", toml::Value::from(value?))));
+        let lines = values.into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
         let text = lines.collect::<String>() + TEMPLATE;
         let config = toml::from_str(&text).map_err(|error| NodeError::new(ErrorKind::Usage, error.message()))?;
         Ok((text, config))
     }
 
-    /// Returns the `HOST:PORT` that other devices dial.
-    pub fn resolve_advertised_address(&self) -> Result<String, NodeError> {
-        address::resolve_advertised_address(self.listen, self.advertise.as_ref())
+    pub fn get_port(&self) -> u16 {
+        self.listen.map(|listen| listen.port()).or(self.port.map(u16::from)).unwrap_or(DEFAULT_PORT)
     }
 
-    /// Replaces a `listen` address that DHCP has changed. Returns `None` while this machine is outside its network.
-    pub fn adapt_to_network(&self) -> Option<Self> {
-        Some(Self { listen: address::find_local_address(self.listen)?, ..self.clone() })
+    /// Returns `advertise` as `HOST:PORT`.
+    pub fn get_advertised_address(&self) -> Option<String> {
+        self.advertise.as_ref().map(|address| address.format_with_default_port(self.get_port()))
+    }
+
+    /// Returns a warning if this machine lacks the configured address.
+    pub fn check_listen_address(&self) -> Option<String> {
+        let listen = self.listen?;
+        let consequence = match find_local_address(listen) {
+            Some(address) if address == listen => return None,
+            Some(address) => format!("the daemon uses {address} instead"),
+            None => "no device can dial it; connect to that network, or remove `listen`".to_owned(),
+        };
+        Some(format!("this machine lacks the listen address {listen}, so {consequence}"))
+    }
+
+    pub(crate) fn copy_addresses_from(&mut self, other: &Self) {
+        (self.listen, self.port) = (other.listen, other.port);
+        (self.networks, self.advertise) = (other.networks.clone(), other.advertise.clone());
     }
 
     pub(crate) fn get_rate_limits(&self) -> RateLimits {
@@ -198,15 +233,11 @@ impl Config {
         self.device_name.clone().map(DeviceName::Configured).or_else(read_host_name)
     }
 
-    /// Returns what this device publishes about itself.
-    pub(crate) fn build_device_info(&self) -> Result<DeviceInfo, NodeError> {
+    /// Returns what this device publishes about itself at its start. `published` is what its log has. Blocks briefly.
+    pub(crate) fn build_device_info(&self, sites: &Sites, published: Option<&DeviceInfo>) -> DeviceInfo {
+        let plan = AddressPlan::new(self, sites, published.map_or(&[], |info| &info.addresses), &[]);
         let is_storage = self.storage_role == StorageRole::Storage;
-        Ok(DeviceInfo {
-            site: self.site.clone(),
-            addresses: vec![self.resolve_advertised_address()?],
-            is_storage,
-            ..DeviceInfo::default()
-        })
+        DeviceInfo { site: self.site.clone(), addresses: plan.published_addresses, is_storage, ..DeviceInfo::default() }
     }
 }
 
@@ -258,10 +289,6 @@ fn deserialize_storage_role<'de, D: Deserializer<'de>>(deserializer: D) -> Resul
         "storage" => Ok(StorageRole::Storage),
         _ => Err(format!("storage_role is {role:?}, expected \"workstation\" or \"storage\"")),
     })
-}
-
-fn deserialize_metrics_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<SocketAddr>, D::Error> {
-    address::deserialize_listen_address(deserializer).map(Some)
 }
 
 fn deserialize_store_directory<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<PathBuf>, D::Error> {

@@ -75,6 +75,8 @@ fn errors_name_the_line() {
         "advertise = \"0.0.0.0\"",
         "advertise = \"https://example.com\"",
         "advertise = \"example.com:0\"",
+        "port = 0",
+        "networks = [\"10.20.1.5/16\"]",
         "scrub_interval = \"0s\"",
         "store_directory = \"~/store\"",
         "site = \"paris\"",
@@ -103,7 +105,7 @@ fn advertised_port_defaults_to_the_listen_port() {
         [("vault.example.com", "vault.example.com:7400"), ("192.0.2.1:80", "192.0.2.1:80"), ("::1", "[::1]:7400")]
     {
         let config = parse_config(&format!("advertise = {text:?}")).unwrap();
-        assert_eq!(config.resolve_advertised_address().unwrap(), expected);
+        assert_eq!(config.get_advertised_address().unwrap(), expected);
     }
 }
 
@@ -119,8 +121,7 @@ fn template_examples_are_valid_and_show_the_default_delays() {
 
 #[test]
 fn initial_file_escapes_the_site_and_normalizes_its_spaces() {
-    let (_, config) =
-        Config::render_initial(" São\u{a0}\"P\" \\ #1", "127.0.0.1:7400".parse().unwrap(), None, None).unwrap();
+    let (_, config) = Config::render_initial(" São\u{a0}\"P\" \\ #1", Listen::Port(7400), None, None, &[]).unwrap();
     assert_eq!(config.site, "São \"P\" \\ #1");
 }
 

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 
 use super::idle_sleep::run_sleep_inhibitor;
@@ -62,7 +61,6 @@ impl Components {
         directory: &DataDirectory,
         identity: &DeviceIdentity,
         config: &Config,
-        listener: TcpListener,
     ) -> Result<(Self, mpsc::Receiver<LinkEvent>, Requests), NodeError> {
         let LoadedState {
             signing_key,
@@ -80,7 +78,7 @@ impl Components {
         } = load_state(directory, identity, config)?;
         let (replica, file_events) = (catalog.replica().clone(), Arc::new(file_events));
         let (transport, TransportEvents { control: link_events, swarm, guests, uploads }) =
-            Transport::start(listener, &signing_key, Arc::new(replica.clone()), config.get_rate_limits());
+            Transport::start(&signing_key, Arc::new(replica.clone()), config.get_rate_limits());
         let rpc = RpcClient::new(replica.clone(), transport.clone(), signing_key.clone());
         let audit_log = Arc::new(AuditLog::new(replica.clone(), file_events.clone(), directory, is_database_empty));
         let copies = Copies::new(rpc.clone(), outputs.clone(), store.clone(), change_times);

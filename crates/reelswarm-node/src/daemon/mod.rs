@@ -1,7 +1,9 @@
 //! Starts, connects and stops the parts of a node.
 
+mod address_witnesses;
 mod components;
 mod idle_sleep;
+mod listeners;
 mod network_settings;
 mod stored_state;
 #[cfg(test)]
@@ -17,7 +19,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 pub(crate) use self::components::Components;
-use self::network_settings::{NetworkSettings, bind_listener};
+use self::network_settings::NetworkSettings;
 use crate::api::{self};
 use crate::config::Config;
 use crate::data_directory::{DataDirectory, DeviceIdentity, StoredIdentity, wait_for_identity};
@@ -57,32 +59,19 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     let mut terminate_signal = signal(SignalKind::terminate()).map_err(NodeError::other)?;
     let mut interrupt_signal = signal(SignalKind::interrupt()).map_err(NodeError::other)?;
     let reload_signal = signal(SignalKind::hangup()).map_err(NodeError::other)?;
-    let adapted_config = config.adapt_to_network();
-    let bound_address = adapted_config.as_ref().map(|config| config.listen);
-    if bound_address != Some(config.listen) {
-        tracing::warn!(listen = %config.listen, replacement = ?bound_address, "this machine lacks the listen address");
-    }
-    let listener = bind_listener(bound_address, directory).await?;
 
-    let (components, link_events, requests) =
-        Components::open(directory, identity, adapted_config.as_ref().unwrap_or(config), listener)?;
-    let (Components { replica, transport, transfers, .. }, tasks) = (&components, BackgroundTasks::default());
+    let (components, link_events, requests) = Components::open(directory, identity, config)?;
+    let (config_sender, reloaded_config) = watch::channel(config.clone());
+    let settings = NetworkSettings::start(&components, config_sender).await?;
+    let (Components { replica, transfers, .. }, tasks) = (&components, BackgroundTasks::default());
     let (stop_sender, stop_signal) = oneshot::channel::<()>();
     // The driver stays on the thread that loaded the log. The allocator keeps a heap for each thread, so only there can
     // new entries reuse the memory of compacted ones.
     let mut driver = pin!(components.run_driver(link_events, stop_signal, &tasks));
     components.start_tasks(requests, config, &tasks);
-    let (config_sender, reloaded_config) = watch::channel(config.clone());
-    let settings = NetworkSettings {
-        directory: directory.clone(),
-        replica: replica.clone(),
-        transport: transport.clone(),
-        config: config_sender,
-        bound_address,
-    };
     tasks.spawn(settings.follow_changes(reload_signal));
 
-    tracing::info!(device_id = %replica.device_id(), site = ?config.site, listen = %bound_address.unwrap_or(config.listen), "daemon started");
+    tracing::info!(device_id = %replica.device_id(), site = ?config.site, addresses = ?replica.get_addresses(), "daemon started");
 
     let context = components.build_api_context(config.clone(), reloaded_config);
     let result = tokio::select! {

@@ -1,83 +1,105 @@
-//! Keeps the listener, the published address and the rate limits in step with `config.toml` and the machine's address.
+//! Keeps the listeners, the published addresses and the rate limits in step with `config.toml` and the machine's addresses.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::IpAddr;
 use std::time::Duration;
 
-use tokio::net::TcpListener;
 use tokio::signal::unix::Signal;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
-use crate::config::Config;
+use super::Components;
+use super::address_witnesses::AddressWitnesses;
+use super::listeners::Listeners;
+use crate::blocking::run_blocking;
+use crate::config::{AddressPlan, Config};
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
 use crate::transport::Transport;
 
-const ADDRESS_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// Shorter than the interval at which a link checks its route, so the next link finds the new address in use.
+const ADDRESS_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Without an `address`, no other machine can reach the listener, and the daemon only dials.
-pub(crate) async fn bind_listener(
-    address: Option<SocketAddr>,
-    directory: &DataDirectory,
-) -> Result<TcpListener, NodeError> {
-    let address = address.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
-    TcpListener::bind(address).await.map_err(|error| {
-        let config_path = directory.config_path();
-        NodeError::other(format!("cannot listen on {address}: {error}; change `listen` in {}", config_path.display()))
-    })
-}
-
-pub(crate) struct NetworkSettings {
-    pub directory: DataDirectory,
-    pub replica: ReplicaHandle,
-    pub transport: Transport,
+pub(super) struct NetworkSettings {
+    directory: DataDirectory,
+    replica: ReplicaHandle,
+    transport: Transport,
     /// The file's content at the latest successful reload, with the addresses that are in force.
-    pub config: watch::Sender<Config>,
-    pub bound_address: Option<SocketAddr>,
+    config: watch::Sender<Config>,
+    listeners: Listeners,
+    witnesses: AddressWitnesses,
+    /// The addresses outside the known networks that the machine has now, and that another device has confirmed.
+    witnessed_ips: Vec<IpAddr>,
 }
 
 impl NetworkSettings {
+    /// Fails if an address is in use.
+    pub async fn start(components: &Components, config: watch::Sender<Config>) -> Result<Self, NodeError> {
+        let Components { directory, replica, transport, rpc, .. } = components;
+        let mut settings = Self {
+            directory: directory.clone(),
+            replica: replica.clone(),
+            transport: transport.clone(),
+            config,
+            listeners: Listeners::new(directory.clone(), transport.clone()),
+            witnesses: AddressWitnesses::new(rpc.clone()),
+            witnessed_ips: Vec::new(),
+        };
+        let config = settings.config.borrow().clone();
+        let plan = settings.plan_addresses(config).await?;
+        if plan.listen_addresses.is_empty() {
+            tracing::warn!("this machine has no address in the group's networks, so the daemon only dials");
+        }
+        settings.apply_plan(plan).await.map(|()| settings)
+    }
+
     pub async fn follow_changes(mut self, mut reload_signal: Signal) {
         loop {
-            if timeout(ADDRESS_POLL_INTERVAL, reload_signal.recv()).await.is_ok() {
-                match self.reload_config().await {
+            tokio::select! {
+                _ = reload_signal.recv() => match self.reload_config().await {
                     Ok(()) => tracing::info!("reloaded config.toml; `reelswarm config` shows what needs a restart"),
                     Err(error) => tracing::error!(reason = ?error.message, "keeping the previous configuration"),
-                }
-            } else {
-                let config = self.config.borrow().clone();
-                if let Err(error) = self.update_address(&config).await {
-                    tracing::debug!(%error, "cannot follow a change of address");
-                }
+                },
+                ip = self.witnesses.wait_for_address() => self.witnessed_ips.push(ip),
+                () = sleep(ADDRESS_POLL_INTERVAL) => {}
+            }
+            let config = self.config.borrow().clone();
+            if let Err(error) = async { self.apply_plan(self.plan_addresses(config).await?).await }.await {
+                tracing::debug!(%error, "cannot follow a change of address");
             }
         }
     }
 
     async fn reload_config(&mut self) -> Result<(), NodeError> {
         let mut config = Config::load(&self.directory)?;
-        if let Err(error) = self.update_address(&config).await {
-            tracing::error!(reason = ?error.message, "keeping the previous `listen` and `advertise`");
-            let previous = self.config.borrow();
-            (config.listen, config.advertise) = (previous.listen, previous.advertise.clone());
+        let plan = self.plan_addresses(config.clone()).await?;
+        let result = match config.listen {
+            Some(listen) if plan.listen_addresses.is_empty() => {
+                Err(NodeError::other(format!("this machine has no address in the network of {listen}")))
+            }
+            _ => self.apply_plan(plan).await,
+        };
+        if let Err(error) = result {
+            tracing::error!(reason = ?error.message, "keeping the previous addresses");
+            config.copy_addresses_from(&self.config.borrow());
         }
         self.transport.set_rate_limits(config.get_rate_limits());
         self.config.send_replace(config);
         Ok(())
     }
 
-    /// Changes nothing while the machine is outside the network, so that a disconnection writes no entry (I5).
-    async fn update_address(&mut self, config: &Config) -> Result<(), NodeError> {
-        let describe_absence =
-            || NodeError::other(format!("this machine has no address in the network of {}", config.listen));
-        let config = config.adapt_to_network().ok_or_else(describe_absence)?;
-        let advertised_address = config.resolve_advertised_address()?;
-        if self.bound_address != Some(config.listen) {
-            self.transport.replace_listener(bind_listener(Some(config.listen), &self.directory).await?).await;
-            self.bound_address = Some(config.listen);
-            tracing::info!(listen = %config.listen, "listening on a new address");
-        }
-        self.replica.publish_address(advertised_address);
+    async fn plan_addresses(&self, config: Config) -> Result<AddressPlan, NodeError> {
+        let (group, published) = (self.replica.get_group_view(), self.replica.get_addresses());
+        let witnessed_ips = self.witnessed_ips.clone();
+        run_blocking(move || Ok::<_, NodeError>(AddressPlan::new(&config, group.sites(), &published, &witnessed_ips)))
+            .await
+    }
+
+    async fn apply_plan(&mut self, plan: AddressPlan) -> Result<(), NodeError> {
+        self.listeners.apply_plan(&plan).await?;
+        self.witnessed_ips.retain(|&ip| plan.usable_addresses.iter().any(|address| address.ip == ip));
+        self.replica.publish_addresses(plan.published_addresses);
+        self.witnesses.poll_queries(plan.unknown_ips);
         Ok(())
     }
 }

@@ -46,13 +46,15 @@ pub(super) fn load_state(
     identity: &DeviceIdentity,
     config: &Config,
 ) -> Result<LoadedState, NodeError> {
-    let (device_info, signing_key) = (config.build_device_info()?, Arc::new(identity.to_signing_key()));
+    let signing_key = Arc::new(identity.to_signing_key());
     let device_id = signing_key.device_id();
     let store = Arc::new(open_store(directory, config, device_id)?);
     let LoadedDatabase { database, mut log, local_records } = load_or_replace_database(directory, identity.group_id)?;
     let (restore, commit_counter) = detect_restore(directory, &config.resolve_store_path(directory), &local_records)?;
     insert_known_entries(directory, identity, &database, &mut log)?;
-    let device_info = withhold_new_storage_role(device_info, log.get_device_info(device_id));
+    let published_info = log.get_device_info(device_id);
+    let device_info =
+        withhold_new_storage_role(config.build_device_info(&log.compute_sites(), published_info), published_info);
 
     let (invitations, scrub_progress) = (InvitationTable::load(&local_records)?, ScrubProgress::load(&local_records)?);
     let mut failed_shares = FailedShareTable::load(&local_records)?;

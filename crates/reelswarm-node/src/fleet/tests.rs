@@ -5,7 +5,6 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{AgreementKey, SigningKey};
 use reelswarm_log::Log;
 use reelswarm_log::{Author, Invitation, JoinRequest, Keyring, Role, create_group};
-use tokio::net::TcpListener;
 
 use super::versions::list_outdated_devices;
 use super::*;
@@ -37,8 +36,7 @@ async fn device_is_outdated_by_its_handshake() {
     let request = JoinRequest::sign(&ben, AgreementKey::generate(rng).public_key(), group_id, ana_id, invitation);
     let admission = Author::new(&log, &ana, &keyring).admit_device(request, rng).unwrap();
     insert_entries(&mut log, admission);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (transport, _events) = Transport::start(listener, &ana, Arc::new(OpenDirectory), RateLimits::default());
+    let (transport, _events) = Transport::start(&ana, Arc::new(OpenDirectory), RateLimits::default());
     let list_versions = |log: &Log| {
         let devices = list_outdated_devices(log, &transport, ana_id).into_iter();
         Vec::from_iter(

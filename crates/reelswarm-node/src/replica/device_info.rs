@@ -19,10 +19,11 @@ impl ReplicaHandle {
         self.0.device_info.lock().addresses.clone()
     }
 
-    pub(crate) fn publish_address(&self, address: String) {
+    pub(crate) fn publish_addresses(&self, addresses: Vec<String>) {
         let mut info = self.0.device_info.lock();
-        if !info.addresses.contains(&address) {
-            info.addresses = vec![address];
+        if info.addresses != addresses {
+            tracing::info!(?addresses, "publishing new addresses");
+            info.addresses = addresses;
             // The replica retries the write by itself.
             drop(self.run_command(Command::SetDeviceInfo(info.clone())));
         }

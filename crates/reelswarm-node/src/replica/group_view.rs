@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{DeviceInfo, InboundAccess, Log, SiteLimit};
+use reelswarm_log::{DeviceInfo, InboundAccess, Log, Sites};
 use reelswarm_proto::replica::Replica;
 use reelswarm_proto::sync::Presence;
 
@@ -17,20 +17,33 @@ pub struct GroupView {
     own_id: DeviceId,
     /// From the configuration. The log lags behind it until the first reconciliation.
     own_site: String,
-    site_limit: Option<SiteLimit>,
+    sites: Sites,
     devices: BTreeMap<DeviceId, Option<DeviceInfo>>,
 }
 
 impl GroupView {
     pub(crate) fn new(log: &Log, own_id: DeviceId, own_site: &str) -> Self {
         let devices = log.iter_current_device_ids().map(|id| (id, log.get_device_info(id).cloned())).collect();
-        let site_limit = log.compute_sites().limits.remove(own_site);
-        Self { version: log.device_version(), own_id, own_site: own_site.to_owned(), site_limit, devices }
+        Self {
+            version: log.device_version(),
+            own_id,
+            own_site: own_site.to_owned(),
+            sites: log.compute_sites(),
+            devices,
+        }
     }
 
     /// Returns the limit of this device's site that applies now, in bytes per second.
     pub fn get_site_limit(&self) -> Option<NonZeroU64> {
-        get_active_rate(self.site_limit.as_ref()?)
+        get_active_rate(self.sites.limits.get(&self.own_site)?)
+    }
+
+    pub(crate) fn sites(&self) -> &Sites {
+        &self.sites
+    }
+
+    pub(crate) fn iter_peer_infos(&self) -> impl Iterator<Item = (DeviceId, &DeviceInfo)> {
+        self.devices.iter().filter(|(id, _)| **id != self.own_id).filter_map(|(&id, info)| Some((id, info.as_ref()?)))
     }
 
     pub fn own_site(&self) -> &str {

@@ -112,6 +112,7 @@ define_messages! {
     QueryWitness(request: QueryWitness),
     FindSite(request: FindSite),
     QueryPins(request: QueryPins),
+    QuerySourceAddress,
 }
 
 impl Record for GuestMessage {
@@ -161,6 +162,17 @@ impl Request for Present {
     /// Proves the sender's removal, or is empty.
     type Reply = EntryList;
     const ACCESS: Access = Access::Anyone;
+}
+
+/// Asks for the address from which this connection comes. It differs from the sender's own behind a NAT.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QuerySourceAddress;
+
+impl Request for QuerySourceAddress {
+    /// `None` unless the sender has dialed the receiver directly.
+    type Reply = Option<IpAddr>;
+    const ACCESS: Access = Access::Anyone;
+    const TIMEOUT: Option<Duration> = Some(CONGESTED_TIMEOUT);
 }
 
 /// Tests reachability.

@@ -1,12 +1,13 @@
 //! Finds out why the network path to another device does not work.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
 use tokio::time::timeout;
 
-use super::messages::PaddedMessage;
+use super::messages::{PaddedMessage, QuerySourceAddress};
 use super::{Ping, RpcClient, RpcError, dial_and_request};
 use crate::data_directory::Record;
 use crate::transport::{PeerDirectory, request_as_guest};
@@ -38,6 +39,11 @@ impl RpcClient {
     /// Dials the configured address, which the log lacks while the device is isolated.
     pub(crate) async fn probe_own_address(&self) -> bool {
         self.probe_addresses(self.replica().device_id(), &self.replica().get_addresses()).await
+    }
+
+    /// Returns the address from which `peer`, at `address`, sees a connection of this device come.
+    pub(crate) async fn query_source_address(self, peer: DeviceId, address: SocketAddr) -> Option<IpAddr> {
+        dial_and_request(&self.signing_key, peer, &[address.to_string()], QuerySourceAddress).await.ok()?
     }
 
     async fn probe_addresses(&self, peer: DeviceId, addresses: &[String]) -> bool {

@@ -2,6 +2,7 @@
 
 use std::any::{TypeId, type_name};
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
@@ -9,7 +10,7 @@ use reelswarm_crypto::DeviceId;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::messages::{Access, GuestMessage, Ping, Reply, Request};
+use super::messages::{Access, GuestMessage, Ping, QuerySourceAddress, Reply, Request};
 use crate::data_directory::{EntryList, Record};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::ReplicaHandle;
@@ -18,8 +19,8 @@ use crate::transport::{GuestRequest, PeerDirectory};
 /// Requests that are handled at once. Further ones wait in the transport.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
 
-/// Returns the encoded reply.
-type Handler = Box<dyn Fn(DeviceId, GuestMessage) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
+/// Gets the sender, the address from which it has dialed, and its request. Returns the encoded reply.
+type Handler = Box<dyn Fn(DeviceId, Option<SocketAddr>, GuestMessage) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
 
 pub(crate) struct RpcRouter {
     replica: ReplicaHandle,
@@ -30,6 +31,11 @@ impl RpcRouter {
     pub fn new(replica: ReplicaHandle) -> Self {
         let mut router = Self { replica, handlers: HashMap::new() };
         router.add_handler(&(), async |(), _, _: Ping| Ok(EntryList::default()));
+        let answer_source_query: Handler = Box::new(|_, remote_address, _| {
+            let reply = Reply::<QuerySourceAddress>(Ok(remote_address.map(|address| address.ip().to_canonical())));
+            Box::pin(std::future::ready(reply.encode()))
+        });
+        router.handlers.insert(TypeId::of::<QuerySourceAddress>(), answer_source_query);
         router
     }
 
@@ -41,7 +47,7 @@ impl RpcRouter {
         F: Future<Output = Result<R::Reply, NodeError>> + Send + 'static,
     {
         let (replica, component) = (self.replica.clone(), component.clone());
-        let handler: Handler = Box::new(move |peer, message| {
+        let handler: Handler = Box::new(move |peer, _, message| {
             let Ok(request) = R::try_from(message) else { unreachable!("the handler is stored under the type of `R`") };
             let reply = check_access(&replica, peer, R::ACCESS).map(|()| handle(component.clone(), peer, request));
             Box::pin(async move {
@@ -69,16 +75,16 @@ impl RpcRouter {
                 let router = router.clone();
                 let answer = async move {
                     // The sender may have disconnected.
-                    let _ = reply.send(router.answer_request(peer, &payload).await);
+                    let _ = reply.send(router.answer_request(peer, remote_address, &payload).await);
                 };
                 tasks.spawn(tracing::Instrument::instrument(answer, tracing::debug_span!("guest", ?remote_address)));
             }
         }
     }
 
-    async fn answer_request(&self, peer: DeviceId, payload: &[u8]) -> Vec<u8> {
+    async fn answer_request(&self, peer: DeviceId, remote_address: Option<SocketAddr>, payload: &[u8]) -> Vec<u8> {
         match GuestMessage::decode(payload) {
-            Ok(message) => self.handlers[&message.get_request_type()](peer, message).await,
+            Ok(message) => self.handlers[&message.get_request_type()](peer, remote_address, message).await,
             Err(error) => {
                 tracing::debug!(%peer, %error, "cannot decode a guest request");
                 Ping::encode_refusal(NodeError::other(format!("the other device cannot decode the request: {error}")))

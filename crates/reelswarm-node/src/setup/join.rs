@@ -25,7 +25,7 @@ pub fn find_enrollment(directory: &DataDirectory, token: &str) -> Option<Enrollm
 /// Redeems `token` at the inviting device. After a failure, the same call can be repeated with the same `directory`.
 pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptions) -> Result<Enrollment, NodeError> {
     let token = Token::parse_argument(token)?;
-    let setup = PendingSetup::begin(directory, network, &token.secret)?;
+    let setup = PendingSetup::begin(directory, network, Some(&token))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?;
     let (signing_key, addresses) = (&setup.signing_key, &token.inviter_addresses);
     let describe_error = |error| describe_rpc_error(error, addresses);

@@ -2,6 +2,7 @@
 //!
 //! Invariant: the identity file is written last. A directory without it can be set up again after any crash.
 
+mod initial_config;
 mod inviter;
 mod join;
 mod key_storage;
@@ -11,7 +12,6 @@ mod site_selection;
 #[cfg(test)]
 mod tests;
 
-use std::net::SocketAddr;
 use std::path::Path;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, SigningKey};
@@ -27,6 +27,7 @@ use self::pending::PendingSetup;
 pub(crate) use self::pending::delete_setup_seed;
 pub use self::root_key::{back_up_root_key, restore_root_key};
 pub use self::site_selection::select_site;
+use crate::config::Listen;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 
@@ -34,7 +35,7 @@ use crate::error::NodeError;
 #[derive(Clone, Debug)]
 pub struct NetworkOptions {
     pub site: String,
-    pub listen: SocketAddr,
+    pub listen: Listen,
     pub advertise: Option<String>,
     pub device_name: Option<String>,
 }
@@ -71,7 +72,7 @@ pub fn init_group(
     network: &NetworkOptions,
     root_key_path: Option<&Path>,
 ) -> Result<Enrollment, NodeError> {
-    let setup = PendingSetup::begin(directory, network, &[])?;
+    let setup = PendingSetup::begin(directory, network, None)?;
     let rng = &mut rand::rng();
     let exported_key = root_key_path.map(|path| root_key::load_export(directory, path)).transpose()?.flatten();
     let is_exported = exported_key.is_some();
@@ -95,7 +96,7 @@ pub fn import_device(
     log: &Log,
     network: &NetworkOptions,
 ) -> Result<Enrollment, NodeError> {
-    let mut setup = PendingSetup::begin(directory, network, &[])?;
+    let mut setup = PendingSetup::begin(directory, network, None)?;
     (setup.signing_key, setup.agreement_key) = (signing_key, agreement_key);
     let batch = DatabaseBatch { inserted_entries: log.iter_entries().cloned().collect(), ..DatabaseBatch::default() };
     EntryDatabase::open(&directory.database_path())?.commit_batch(&batch)?;

@@ -3,12 +3,13 @@
 use std::{fs, io};
 
 use reelswarm_crypto::{AgreementKey, SigningKey};
-use reelswarm_log::{DeviceInfo, Log};
+use reelswarm_log::{DeviceInfo, Log, Sites};
 use zeroize::Zeroizing;
 
+use super::initial_config::render_config;
 use super::root_key::get_pending_export_path;
 use super::{Enrollment, NetworkOptions};
-use crate::config::Config;
+use crate::admission::Token;
 use crate::data_directory::{
     DataDirectory, DeviceIdentity, DirectoryLock, describe_io_error, read_optional_file, record_origin,
     replace_private_file,
@@ -28,21 +29,21 @@ pub(super) struct PendingSetup<'a> {
 }
 
 impl<'a> PendingSetup<'a> {
-    /// Derives the device's keys from `salt` and a seed that stays on disk until [`Self::commit`]. A `join` whose
+    /// Derives the device's keys from the secret of `token` and a seed that stays on disk until [`Self::commit`]. A `join` whose
     /// reply was lost therefore retries with the keys that were admitted, and another token gets other keys.
-    pub fn begin(directory: &'a DataDirectory, network: &NetworkOptions, salt: &[u8]) -> Result<Self, NodeError> {
-        let (config_text, config) = Config::render_initial(
-            &network.site,
-            network.listen,
-            network.advertise.as_deref(),
-            network.device_name.as_deref(),
-        )?;
-        let device_info = config.build_device_info()?;
+    pub fn begin(
+        directory: &'a DataDirectory,
+        network: &NetworkOptions,
+        token: Option<&Token>,
+    ) -> Result<Self, NodeError> {
+        let (config_text, config) = render_config(network, token)?;
+        let device_info = config.build_device_info(&Sites::default(), None);
         // The first check protects the permissions of an unrelated directory, the second one excludes a race.
         check_unused(directory)?;
         directory.create()?;
         let lock = directory.lock()?;
         check_unused(directory)?;
+        let salt = token.map_or(&[][..], |token| &token.secret);
         let key_material = Zeroizing::new([&load_or_create_seed(directory)?, salt].concat());
         Ok(Self {
             signing_key: SigningKey::from_secret(blake3::derive_key("reelswarm v1 signing key", &key_material)),

@@ -1,23 +1,37 @@
 //! Selects the site of a joiner by the networks that the admins have declared.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::collections::HashSet;
+use std::net::{IpAddr, ToSocketAddrs};
 
 use reelswarm_crypto::SigningKey;
+use reelswarm_log::Sites;
 
+use super::NetworkOptions;
+use super::initial_config::render_config;
 use super::inviter::{describe_rpc_error, request_from_inviter};
 use crate::admission::Token;
-use crate::config::Config;
+use crate::config::{AddressPlan, Listen};
 use crate::error::{ErrorKind, NodeError};
 use crate::rpc::{FindSite, RpcError};
 
-/// Asks the inviting device for the site of the listen address, or else of the advertised one. It does not use `token` up.
-pub fn select_site(token: &str, listen: SocketAddr, advertise: Option<&str>) -> Result<String, NodeError> {
+/// Asks the inviting device for the site of this machine's address, or else of the advertised one. It does not use `token` up.
+pub fn select_site(token: &str, listen: Listen, advertise: Option<&str>) -> Result<String, NodeError> {
     let token = Token::parse_argument(token)?;
-    let (_, config) = Config::render_initial("unknown", listen, advertise, None)?;
-    let advertised_addresses = config.resolve_advertised_address()?.to_socket_addrs().into_iter().flatten();
-    let addresses = [listen].into_iter().chain(advertised_addresses).map(|address| address.ip());
-    let mut addresses = Vec::from_iter(addresses.filter(|address| !address.is_unspecified()));
-    addresses.dedup();
+    let options = NetworkOptions {
+        site: "unknown".to_owned(),
+        listen,
+        advertise: advertise.map(str::to_owned),
+        device_name: None,
+    };
+    let (_, config) = render_config(&options, Some(&token))?;
+    let plan = AddressPlan::new(&config, &Sites::default(), &[], &[]);
+    let listen_ip = config.listen.map(|address| address.ip()).filter(|ip| !ip.is_unspecified());
+    let own_ips = listen_ip.into_iter().chain(plan.usable_addresses.iter().map(|address| address.ip));
+    let published_addresses =
+        plan.published_addresses.iter().flat_map(|name| name.to_socket_addrs().into_iter().flatten());
+    let mut addresses = Vec::from_iter(own_ips.chain(published_addresses.map(|address| address.ip())));
+    let mut seen_ips = HashSet::new();
+    addresses.retain(|&ip| seen_ips.insert(ip));
     let address_list = Vec::from_iter(addresses.iter().map(IpAddr::to_string)).join(" or ");
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?;
@@ -26,7 +40,7 @@ pub fn select_site(token: &str, listen: SocketAddr, advertise: Option<&str>) -> 
         || FindSite { secret: token.secret, invitation: token.invitation.clone(), addresses: addresses.clone() };
     let reason = match runtime.block_on(request_from_inviter(&signing_key, &token, build_request)) {
         Ok(Some(site)) => return Ok(site),
-        Ok(None) if address_list.is_empty() => "the advertised name has no IP address".to_owned(),
+        Ok(None) if address_list.is_empty() => "this machine has no IP address".to_owned(),
         Ok(None) => format!("no site has a network that contains {address_list}"),
         Err(RpcError::Refused(error)) if error.kind != ErrorKind::NotPermitted => {
             "the inviting device is too old to select a site".to_owned()

@@ -4,11 +4,19 @@ use std::path::Path;
 
 use tempfile::TempDir;
 
+use reelswarm_log::{GroupId, Invitation, Role};
+
 use super::*;
+use crate::admission::Token;
 use crate::error::ErrorKind;
 
 fn build_options(listen: &str) -> NetworkOptions {
-    NetworkOptions { site: "london".into(), listen: listen.parse().unwrap(), advertise: None, device_name: None }
+    NetworkOptions {
+        site: "london".into(),
+        listen: Listen::Address(listen.parse().unwrap()),
+        advertise: None,
+        device_name: None,
+    }
 }
 
 fn init_test_group(directory: &DataDirectory) -> Result<Enrollment, NodeError> {
@@ -50,9 +58,14 @@ fn unrelated_directory_is_left_unchanged() {
 fn interrupted_setup_keeps_its_keys_and_can_be_repeated() {
     let (_root, directory) = create_directory();
     let options = build_options("127.0.0.1:7400");
-    let derive_id = |salt| PendingSetup::begin(&directory, &options, salt).unwrap().signing_key.device_id();
-    assert_eq!(derive_id(&[1]), derive_id(&[1]));
-    assert_ne!(derive_id(&[1]), derive_id(&[2]));
+    let derive_id = |secret| {
+        let (group_id, inviter) = (GroupId::from_bytes([3; 32]), DeviceId::from_bytes([4; 32]));
+        let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
+        let token = Token { group_id, inviter, inviter_addresses: Vec::new(), invitation, secret };
+        PendingSetup::begin(&directory, &options, Some(&token)).unwrap().signing_key.device_id()
+    };
+    assert_eq!(derive_id([1; 16]), derive_id([1; 16]));
+    assert_ne!(derive_id([1; 16]), derive_id([2; 16]));
     fs::write(directory.config_path(), "").unwrap();
     fs::write(directory.root_key_path(), "").unwrap();
     assert_eq!(init_test_group(&directory).unwrap().member, "ana");
@@ -66,7 +79,7 @@ fn interrupted_init_reuses_its_exported_root_key_and_no_other_file() {
         let (key_path, other_path) = (root.path().join("root-key.txt"), root.path().join("other"));
         let init_with_key = |path| init_group(&directory, "valmora", "ana", &options, Some(path));
         // The configuration is written after the export.
-        drop(PendingSetup::begin(&directory, &options, &[]).unwrap());
+        drop(PendingSetup::begin(&directory, &options, None).unwrap());
         fs::create_dir(directory.config_path()).unwrap();
         init_with_key(&key_path).unwrap_err();
         fs::remove_dir(directory.config_path()).unwrap();
@@ -83,11 +96,11 @@ fn interrupted_init_reuses_its_exported_root_key_and_no_other_file() {
 }
 
 #[test]
-fn wildcard_listen_address_needs_an_advertised_address() {
+fn invalid_advertised_address_creates_no_directory() {
     let (_root, directory) = create_directory();
-    let mut options = build_options("0.0.0.0:7400");
+    let mut options = NetworkOptions { advertise: Some("0.0.0.0".into()), ..build_options("0.0.0.0:7400") };
     let error = init_group(&directory, "valmora", "ana", &options, None).unwrap_err();
-    assert!(error.kind == ErrorKind::Usage && error.message.contains("--advertise"), "{error}");
+    assert!(error.kind == ErrorKind::Usage && error.message.contains("cannot be dialed"), "{error}");
     assert!(!directory.path().exists());
     options.advertise = Some("127.0.0.1".into());
     init_group(&directory, "valmora", "ana", &options, None).unwrap();

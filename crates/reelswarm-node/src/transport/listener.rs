@@ -8,7 +8,7 @@ use std::sync::Arc;
 use reelswarm_crypto::DeviceId;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -17,25 +17,28 @@ use super::handshake::{GUEST_TIMEOUT, HANDSHAKE_TIMEOUT, Hello, HelloReply, read
 use super::link::{self, Connection};
 use super::socket::configure_socket;
 use super::tls::TlsStream;
-use super::{GuestRequest, Shared, UploadStream};
+use super::{GuestRequest, Shared, UploadStream, spawn_on_event_loop};
 use crate::accept_retry::retry_accept;
 
 /// Connections that have not proved membership yet. At the limit the oldest one is closed, so
 /// connections that stay silent cannot lock members out.
 const MAX_PENDING_CONNECTION_COUNT: usize = 256;
 
-/// Accepts on `listener`, and then on the latest of `replacements`.
-pub async fn run_listeners(
-    shared: Arc<Shared>,
-    mut listener: TcpListener,
-    mut replacements: mpsc::Receiver<TcpListener>,
-) {
-    loop {
-        listener = tokio::select! {
-            Some(replacement) = replacements.recv() => replacement,
-            () = accept_connections(shared.clone(), listener) => return,
-        };
-    }
+/// Dropping it closes the listener. The accepted connections stay open.
+#[must_use]
+pub struct ListenerHandle {
+    _stop_sender: oneshot::Sender<()>,
+}
+
+pub fn spawn_listener(shared: Arc<Shared>, listener: TcpListener) -> ListenerHandle {
+    let (stop_sender, stop_signal) = oneshot::channel();
+    spawn_on_event_loop(async {
+        tokio::select! {
+            _ = stop_signal => {}
+            () = accept_connections(shared, listener) => {}
+        }
+    });
+    ListenerHandle { _stop_sender: stop_sender }
 }
 
 async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {

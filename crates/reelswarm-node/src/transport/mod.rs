@@ -54,6 +54,7 @@ pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_R
 pub use self::handshake::request_as_guest;
 use self::handshake_pacer::HandshakePacer;
 use self::link::LinkHandle;
+pub use self::listener::ListenerHandle;
 use self::rate_limit::RateLimiters;
 pub use self::rate_limit::RateLimits;
 pub use self::upload::UploadStream;
@@ -185,7 +186,6 @@ struct Shared {
     swarm_events: mpsc::Sender<SwarmEvent>,
     guest_requests: mpsc::Sender<GuestRequest>,
     uploads: mpsc::Sender<UploadStream>,
-    listeners: mpsc::Sender<TcpListener>,
     /// Runs the lanes, whose encryption needs more than one core.
     lane_runtime: tokio::runtime::Handle,
 }
@@ -203,9 +203,8 @@ impl Shared {
 pub struct Transport(Arc<Shared>);
 
 impl Transport {
-    /// Starts accepting connections on `listener`. Must be called inside a tokio runtime.
+    /// Must be called inside a tokio runtime.
     pub fn start(
-        listener: TcpListener,
         signing_key: &SigningKey,
         directory: Arc<dyn PeerDirectory>,
         rate_limits: RateLimits,
@@ -214,7 +213,6 @@ impl Transport {
         let (swarm_events, swarm) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (upload_sender, uploads) = mpsc::channel(EVENT_QUEUE_LENGTH);
-        let (listeners, replacements) = mpsc::channel(1);
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let shared = Arc::new(Shared {
             tls: tls::TlsIdentity::new(signing_key),
@@ -232,16 +230,13 @@ impl Transport {
             swarm_events,
             guest_requests,
             uploads: upload_sender,
-            listeners,
             lane_runtime: tokio::runtime::Handle::current(),
         });
-        spawn_on_event_loop(listener::run_listeners(shared.clone(), listener, replacements));
         (Self(shared), TransportEvents { control, swarm, guests, uploads })
     }
 
-    /// Closes the previous listener. Its connections stay open.
-    pub async fn replace_listener(&self, listener: TcpListener) {
-        drop(self.0.listeners.send(listener).await);
+    pub fn accept_connections(&self, listener: TcpListener) -> ListenerHandle {
+        listener::spawn_listener(self.0.clone(), listener)
     }
 
     pub fn get_rate_limits(&self) -> RateLimits {

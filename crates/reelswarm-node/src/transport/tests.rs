@@ -32,6 +32,7 @@ struct Endpoint {
     key: SigningKey,
     id: DeviceId,
     address: String,
+    listener: ListenerHandle,
     directory: Arc<StaticDirectory>,
     transport: Transport,
     events: TransportEvents,
@@ -43,8 +44,9 @@ impl Endpoint {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let directory = Arc::new(StaticDirectory::default());
-        let (transport, events) = Transport::start(listener, &key, directory.clone(), RateLimits::default());
-        Self { id: key.device_id(), key, address, directory, transport, events }
+        let (transport, events) = Transport::start(&key, directory.clone(), RateLimits::default());
+        let listener = transport.accept_connections(listener);
+        Self { id: key.device_id(), key, address, listener, directory, transport, events }
     }
 
     fn admit(&self, other: &Self) {
@@ -155,7 +157,7 @@ async fn lanes_reach_a_peer_that_has_left_the_address_of_the_primary_connection(
     receiver.receive_message().await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let previous_address = std::mem::replace(&mut receiver.address, listener.local_addr().unwrap().to_string());
-    receiver.transport.replace_listener(listener).await;
+    receiver.listener = receiver.transport.accept_connections(listener);
     while tokio::net::TcpStream::connect(&previous_address).await.is_ok() {}
     sender.admit(&receiver);
     wait_for_lane(&sender, &mut receiver).await;

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use reelswarm_log::{DeviceInfo, Log};
 use reelswarm_node::DataDirectory;
+use reelswarm_node::config::Listen;
 use reelswarm_node::setup::{NetworkOptions, import_device};
 use serde::Serialize;
 
@@ -63,7 +64,12 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
         ("week-old", &daemon_devices[1], client_listen, &week_old_log),
         ("empty", &daemon_devices[1], client_listen, &empty_log),
     ] {
-        let network = NetworkOptions { site: DAEMON_SITE.to_owned(), listen, advertise: None, device_name: None };
+        let network = NetworkOptions {
+            site: DAEMON_SITE.to_owned(),
+            listen: Listen::Address(listen),
+            advertise: None,
+            device_name: None,
+        };
         let (directory, device) = (DataDirectory::new(output_directory.join(name)), device.clone());
         import_device(&directory, device.signing_key, device.agreement_key, log, &network)?;
     }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use reelswarm_node::admission::Invitee;
 use reelswarm_node::api::Client;
 use reelswarm_node::api::messages::{CreateInvitation, GetStatus};
+use reelswarm_node::config::Listen;
 use reelswarm_node::replica::NodeState;
 use reelswarm_node::setup::{self, NetworkOptions};
 use reelswarm_node::{DataDirectory, NodeError};
@@ -73,7 +74,12 @@ impl DemoGroup {
         // Holding the port keeps outgoing connections from taking it before the daemon starts.
         let port_reservation = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).map_err(describe_error)?;
         let listen = port_reservation.local_addr().map_err(describe_error)?;
-        let network = NetworkOptions { site: site.to_owned(), listen, advertise: None, device_name: None };
+        let network = NetworkOptions {
+            site: site.to_owned(),
+            listen: Listen::Address(listen),
+            advertise: None,
+            device_name: None,
+        };
         self.enroll_device(directory.clone(), member.clone(), network).await?;
         drop(port_reservation);
         let log_path = directory.path().with_extension("log");

@@ -57,7 +57,7 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
     if session.format == Format::Text {
         print_diagnostic(&format!(
             "This secret token works once, within {}, while this daemon runs{condition}. On the new machine, run:\n\
-             reelswarm join TOKEN --site SITE --listen IP:PORT",
+             reelswarm join TOKEN --site SITE",
             format_duration(invitation.expires_at.saturating_sub(get_unix_seconds()))
         ));
     }

@@ -101,15 +101,10 @@ pub async fn run_doctor(directory: DataDirectory, format: Format) -> CommandResu
 fn check_config(directory: &DataDirectory) -> Result<(Severity, String), NodeError> {
     let config = Config::load(directory)?;
     config.check_store_directory(directory)?;
-    config.resolve_advertised_address()?;
-    let consequence = match config.adapt_to_network().map(|adapted| adapted.listen) {
-        Some(address) if address == config.listen => {
-            return Ok((Severity::Ok, format!("{} is valid", directory.config_path().display())));
-        }
-        Some(address) => format!("the daemon uses {address} instead"),
-        None => "no device can dial it; connect to that network, or change `listen`".to_owned(),
-    };
-    Ok((Severity::Warning, format!("this machine lacks the listen address {}, so {consequence}", config.listen)))
+    Ok(match config.check_listen_address() {
+        Some(warning) => (Severity::Warning, warning),
+        None => (Severity::Ok, format!("{} is valid", directory.config_path().display())),
+    })
 }
 
 fn render_diagnosis(diagnosis: &Diagnosis) -> String {

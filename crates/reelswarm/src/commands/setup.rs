@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reelswarm_node::api::Client;
 use reelswarm_node::api::messages::GetConfigChanges;
-use reelswarm_node::config::{Config, PendingChanges, ScrubRate};
+use reelswarm_node::config::{Config, Listen, PendingChanges, ScrubRate};
 use reelswarm_node::setup::{self, Enrollment, NetworkOptions};
 use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
@@ -27,7 +27,11 @@ const MAX_BUFFERED_LOG_LINE_COUNT: usize = 10_000;
 
 impl NetworkArguments {
     pub(super) fn into_options(self, site: String) -> NetworkOptions {
-        NetworkOptions { site, listen: self.listen, advertise: self.advertise, device_name: self.device_name }
+        NetworkOptions { site, listen: self.get_listen(), advertise: self.advertise, device_name: self.device_name }
+    }
+
+    fn get_listen(&self) -> Listen {
+        self.listen.map_or(Listen::Port(self.port), Listen::Address)
     }
 }
 
@@ -70,7 +74,7 @@ pub fn join_group(
             let (site, summary) = match site {
                 Some(site) => (site, format!("Joined the group. {notice}")),
                 None => {
-                    let site = setup::select_site(token, network.listen, network.advertise.as_deref())?;
+                    let site = setup::select_site(token, network.get_listen(), network.advertise.as_deref())?;
                     let summary = format!("Joined the group in site {site:?}. {notice}");
                     (site, summary)
                 }
@@ -129,14 +133,21 @@ pub async fn print_config(directory: &DataDirectory, format: Format) -> CommandR
     };
     let describe_duration =
         |value: Duration| (json!(value.as_secs_f64()), humantime::format_duration(value).to_string());
+    let describe_address = |address: Option<String>| (json!(address), address.unwrap_or("automatic".to_owned()));
+    let describe_list =
+        |items: Vec<String>| (json!(items), if items.is_empty() { "none".to_owned() } else { items.join(", ") });
+    let listen = config.listen.map(|address| address.to_string());
+    let is_wildcard = config.listen.is_some_and(|address| address.ip().is_unspecified());
     let metrics_address = config.metrics_listen.map(|address| address.to_string());
     let (scrub_rate, scrub_rate_text) = describe_limit(config.scrub_rate.get_bytes_per_second(0), "/s");
     let scrub_rate_suffix = if config.scrub_rate == ScrubRate::Automatic { ", or more for a large store" } else { "" };
     let settings = [
         ("site", describe_text(config.site.clone())),
         ("device_name", (json!(config.device_name), config.device_name.clone().unwrap_or("detected".to_owned()))),
-        ("listen", describe_text(config.listen.to_string())),
-        ("advertise", describe_text(config.resolve_advertised_address()?)),
+        ("listen", describe_address(listen.clone())),
+        ("port", (json!(config.get_port()), config.get_port().to_string())),
+        ("networks", describe_list(config.networks.iter().map(ToString::to_string).collect())),
+        ("advertise", describe_address(config.get_advertised_address().or(listen.filter(|_| !is_wildcard)))),
         ("store_directory", describe_text(config.resolve_store_path(directory).display().to_string())),
         ("quota", describe_limit(config.quota_bytes, "")),
         ("storage_role", describe_text(format_variant(config.storage_role))),

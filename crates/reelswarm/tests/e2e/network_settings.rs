@@ -47,7 +47,8 @@ fn daemon_follows_its_address_within_the_configured_network() {
     node.stop_daemon();
 
     node.start_daemon_after(&["unshare", "--map-root-user", "--net"], &build_script("198.51.100.1"));
-    wait_for_finding(build_namespace_command(&node), "warning", "192.0.2.2:7400 does not lead");
+    // A start outside the network writes no entry, so the last address stays published.
+    wait_for_finding(build_namespace_command(&node), "warning", "192.0.2.3:7400 does not lead");
     wait_for_finding(build_namespace_command(&node), "warning", "lacks the listen address");
     assert!(enter_namespace(&node).args(["sh", "-c", &build_script("192.0.2.4")]).status().unwrap().success());
     wait_for_finding(build_namespace_command(&node), "ok", "192.0.2.4:7400 leads to this daemon");

@@ -132,13 +132,25 @@ async fn check_key_holders(shares: &Shares) -> Option<Check> {
     (file_count > 0).then(|| Check::new("keys", Severity::Warning, message))
 }
 
-/// Dials this device at its advertised address. The handshake proves that this daemon answered, and no other program.
+/// Dials this device at its published addresses. The handshake proves that this daemon answered, and no other program.
 async fn check_address(services: &Services) -> Check {
     let address = services.replica.get_addresses().join(", ");
+    if address.is_empty() {
+        let message =
+            "this machine has no address in the group's networks; connect to one, or add its network to `networks`";
+        return Check::new("address", Severity::Warning, message);
+    }
     let (severity, finding) = if !services.rpc.probe_own_address().await {
-        (Severity::Warning, "does not lead to this daemon from this machine; check `advertise` and `listen`")
+        (
+            Severity::Warning,
+            "does not lead to this daemon from this machine; connect to one of the group's networks, or check `networks`, \
+             `listen` and `advertise`",
+        )
     } else if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback()) {
-        (Severity::Warning, "is a loopback address, which no other machine can dial; change `listen`")
+        (
+            Severity::Warning,
+            "is a loopback address, which no other machine can dial; connect to a network, or change `listen`",
+        )
     } else {
         (Severity::Ok, "leads to this daemon from this machine")
     };

@@ -187,7 +187,7 @@ function showInvitation({ token, expires_at }) {
       createElement("code.code-block", { id: "invitation-token" }, token),
       createCopyButton("Copy token", token, { variant: "primary", autofocus: true }),
       createHint("On the new device, run:"),
-      createElement("code.code-block", {}, "reelswarm join TOKEN --site SITE --listen IP:PORT"),
+      createElement("code.code-block", {}, "reelswarm join TOKEN --site SITE"),
     ],
   });
 }
