@@ -360,6 +360,9 @@ def test_restarted_device_shows_its_local_view_and_interrupted_share(group: Grou
     source_path.touch()
     os.truncate(source_path, 1 << 30)
     alice.run_json("share", str(source_path), "--no-wait")
+    os.truncate(source_path, 1 << 29)
+    wait_until(lambda: "failed" in [share["state"] for share in alice.run_json("shares")["shares"]])
+    alice.run_json("share", str(source_path), "--no-wait", "--name", "resumed.mov")
     alice.kill_daemon()
     alice.start_daemon()
     wait_until(lambda: alice.get_state() == "isolated")
@@ -370,10 +373,11 @@ def test_restarted_device_shows_its_local_view_and_interrupted_share(group: Grou
     press_keys(page, "2")
     expect(page.get_by_role("group", name="cut.mov")).to_contain_text("Pending")
     failed_share = page.get_by_role("group", name="large.mov")
-    expect(failed_share).to_contain_text("interrupted")
+    expect(page.get_by_role("group", name="resumed.mov")).to_contain_text("sealing continues")
+    expect(failed_share).to_contain_text("changed")
     click_button(failed_share, "Dismiss")
     expect(failed_share).to_have_count(0)
-    assert [share["name"] for share in alice.run_json("shares", "--offline")["shares"]] == ["cut.mov"]
+    assert [share["name"] for share in alice.run_json("shares", "--offline")["shares"]] == ["resumed.mov", "cut.mov"]
 
     press_keys(page, "/", "ArrowDown")
     click_button(page, "Retract")

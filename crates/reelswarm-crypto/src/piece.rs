@@ -5,6 +5,7 @@ use std::ops::DerefMut;
 use aws_lc_rs::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, UnboundCipherKey};
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
 use crate::secret::{derive_cipher, derive_secret};
@@ -120,7 +121,7 @@ pub fn hash_split_piece(data: &[u8], tag: &[u8; TAG_BYTES]) -> Digest {
 }
 
 /// The BLAKE3 chaining value of one plaintext piece, or the root hash if the file has only one piece.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubtreeHash(ChainingValue);
 
 impl SubtreeHash {

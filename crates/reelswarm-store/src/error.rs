@@ -52,6 +52,10 @@ pub enum StoreError {
 
     #[error("source {path:?} changed while it was being sealed; share it again when nothing is writing to it")]
     SourceChanged { path: PathBuf },
+    #[error(
+        "the volume of {path:?} was disconnected or lost power before the source was synced; check it and share it again"
+    )]
+    SourceNotSynced { path: PathBuf },
     #[error("cannot share {path:?}: {reason}")]
     UnsupportedSource { path: PathBuf, reason: String },
 

@@ -49,5 +49,5 @@ pub use read_back::{ProgressCheck, ProgressTable, ReadBackProgress};
 pub use recipes::RecipeTable;
 pub use scan::{LinkPolicy, scan_tree, scan_whole_tree};
 pub use selection::{ExpectedDigests, Selection, SelectionWriter, ShareListing};
-pub use source::Source;
+pub use source::{Source, SourceReference};
 pub use system_names::{is_system_path, is_table_name};

@@ -74,9 +74,9 @@ impl Session {
             reply.transfer?;
         let label = match (phase, waiting_reason) {
             (Phase::Serving, _) => return None,
-            (Phase::Sealing, _) => "Sealing".to_owned(),
+            (Phase::Sealing | Phase::Fetching, Some(reason)) => return Some(Progress::Waiting { reason }),
+            (Phase::Sealing, None) => "Sealing".to_owned(),
             (Phase::Verifying, _) => "Verifying".to_owned(),
-            (Phase::Fetching, Some(reason)) => return Some(Progress::Waiting { reason }),
             (Phase::Fetching, None) => format!("Fetching ({})", format_count(peer_count, "peer")),
         };
         Some(Progress::Transferring { label, completed_bytes: verified_bytes.unwrap_or(completed_bytes), size_bytes })

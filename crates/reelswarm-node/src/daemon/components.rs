@@ -71,6 +71,7 @@ impl Components {
             scrub_progress,
             failed_shares,
             share_monitor,
+            seal_journals,
             invitations,
             file_events,
             restore,
@@ -96,8 +97,10 @@ impl Components {
             store,
             is_relaying_enabled: config.is_relaying_enabled(),
             learned_link_path: directory.learned_link_path(),
+            restore_generation: restore.generation,
         };
         let transfers = Transfers::start(context, swarm);
+        transfers.resume_shares(seal_journals);
 
         let root_keys = RootKeySource::new(replica.clone(), directory.clone());
         let admission =

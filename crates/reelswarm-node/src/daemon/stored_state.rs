@@ -22,6 +22,7 @@ use crate::replica::{
     withhold_new_storage_role,
 };
 use crate::sharing::{FailedShareTable, ShareMonitor};
+use crate::transfer::StoredJournals;
 
 /// The initial state of each component.
 pub(super) struct LoadedState {
@@ -33,6 +34,7 @@ pub(super) struct LoadedState {
     pub scrub_progress: ScrubProgress,
     pub failed_shares: FailedShareTable,
     pub share_monitor: ShareMonitor,
+    pub seal_journals: StoredJournals,
     pub invitations: InvitationTable,
     pub file_events: EventLog,
     pub restore: RestoreReport,
@@ -71,7 +73,9 @@ pub(super) fn load_state(
     let volume = convert_usage(store.measure_volume()?);
 
     let machine = MachineIdentity::new(config.machine_name.as_deref(), identity.group_id);
-    let stored_state = StoredState { log, local_records, copies, outputs, volume };
+    let seal_journals = StoredJournals::load(&local_records, &log, restore.generation);
+    let resumed_ids = Vec::from_iter(seal_journals.seals.iter().map(|seal| seal.file_id));
+    let stored_state = StoredState { log, local_records, copies, outputs, resumed_ids: resumed_ids.clone(), volume };
     let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
     let mut replica =
         Replica::new(keys, build_settings(config, &machine), stored_state, rand::make_rng(), Duration::ZERO)?;
@@ -83,7 +87,7 @@ pub(super) fn load_state(
         replica.set_possibly_torn(summary.file_id, true);
     }
 
-    failed_shares.record_interrupted_shares(&replica, &database);
+    failed_shares.record_interrupted_shares(&replica, &resumed_ids, &database);
     let share_monitor = ShareMonitor::new(&replica);
     let catalog = Catalog::new(ReplicaHandle::new(replica, database, commit_counter, machine, device_info));
     let outputs = Outputs::new(catalog.clone(), output_store, output_summaries, stagings);
@@ -96,6 +100,7 @@ pub(super) fn load_state(
         scrub_progress,
         failed_shares,
         share_monitor,
+        seal_journals,
         invitations,
         file_events,
         restore,

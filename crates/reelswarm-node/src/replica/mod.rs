@@ -238,6 +238,10 @@ impl ReplicaHandle {
     /// Commits local records, which belong to this device and are no part of the log.
     pub(crate) async fn commit_batch(&self, batch: DatabaseBatch) -> Result<(), NodeError> {
         let handle = self.clone();
-        run_blocking(move || handle.0.commit_counter.lock().commit_batch(&handle.0.database, batch)).await
+        run_blocking(move || handle.commit_batch_blocking(batch)).await
+    }
+
+    pub(crate) fn commit_batch_blocking(&self, batch: DatabaseBatch) -> Result<(), NodeError> {
+        Ok(self.0.commit_counter.lock().commit_batch(&self.0.database, batch)?)
     }
 }

@@ -7,9 +7,11 @@ mod risks;
 mod unsaved_shares;
 mod views;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use reelswarm_crypto::FileId;
 
 pub(crate) use self::key_survey::KeySurvey;
 pub(crate) use self::monitor::{ShareMonitor, run_share_monitor};
@@ -35,6 +37,8 @@ pub struct Shares {
 struct State {
     /// Locked after the replica.
     failed_shares: Mutex<FailedShareTable>,
+    /// Why the sealing of a share waits. Locked after the replica and `failed_shares`.
+    sealing_delays: Mutex<BTreeMap<FileId, String>>,
     monitor: ShareMonitor,
 }
 
@@ -51,7 +55,11 @@ impl Shares {
             rpc,
             copies,
             file_events,
-            state: Arc::new(State { failed_shares: Mutex::new(failed_shares), monitor }),
+            state: Arc::new(State {
+                failed_shares: Mutex::new(failed_shares),
+                sealing_delays: Mutex::default(),
+                monitor,
+            }),
         }
     }
 

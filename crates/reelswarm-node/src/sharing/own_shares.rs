@@ -31,7 +31,7 @@ impl Shares {
         self.replica.read_replica(|replica| {
             let (state, reason) = match replica.get_share_status(file_id) {
                 Some(replica::ShareStatus { state: replica::ShareState::Pending, reason }) => {
-                    (ShareState::Pending, reason)
+                    (ShareState::Pending, self.get_sealing_delay(file_id).or(reason))
                 }
                 Some(replica::ShareStatus { state: replica::ShareState::Saved, reason }) => (ShareState::Saved, reason),
                 Some(replica::ShareStatus { state: replica::ShareState::Failed, reason }) => {
@@ -104,6 +104,17 @@ impl Shares {
             }
             output => unreachable!("BeginShare returned {output:?}"),
         }
+    }
+
+    /// While `reason` is set, it is the reason of the pending share.
+    pub fn set_sealing_delay(&self, file_id: FileId, reason: Option<String>) {
+        let mut delays = self.state.sealing_delays.lock();
+        delays.remove(&file_id);
+        delays.extend(reason.map(|reason| (file_id, reason)));
+    }
+
+    pub fn get_sealing_delay(&self, file_id: FileId) -> Option<String> {
+        self.state.sealing_delays.lock().get(&file_id).cloned()
     }
 
     /// The local copy must be committed. `record` is the encoded metadata of a single file, or empty.

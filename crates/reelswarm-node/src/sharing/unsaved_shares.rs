@@ -69,12 +69,14 @@ impl FailedShareTable {
         Ok(Self(shares.collect::<Result<_, _>>()?))
     }
 
-    /// Records the offers of this device, whose sealing ended with the previous process. Call it before the first input
-    /// of `replica`, which abandons them.
-    pub fn record_interrupted_shares(&mut self, replica: &Replica, database: &EntryDatabase) {
+    /// Records the offers of this device, whose sealing ended with the previous process and does not resume. Call it
+    /// before the first input of `replica`, which abandons them.
+    pub fn record_interrupted_shares(&mut self, replica: &Replica, resumed_ids: &[FileId], database: &EntryDatabase) {
         let mut batch = DatabaseBatch::default();
         for file_id in replica.log().list_device_files(replica.device_id()) {
-            self.insert_offer(replica, file_id, &mut batch);
+            if !resumed_ids.contains(&file_id) {
+                self.insert_offer(replica, file_id, &mut batch);
+            }
         }
         // The daemon has to start on a full disk.
         if !batch.local_records.is_empty()
@@ -130,7 +132,7 @@ impl Shares {
                     size_bytes,
                     shared_at,
                     state,
-                    reason: status.reason,
+                    reason: self.get_sealing_delay(file_id).filter(|_| state == ShareState::Pending).or(status.reason),
                     is_dismissible,
                 })
             };

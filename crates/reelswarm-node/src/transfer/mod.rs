@@ -24,8 +24,12 @@ mod reader;
 mod recovery;
 mod relay;
 mod seal;
+mod seal_journal;
 mod seal_order;
 mod seal_pacer;
+mod seal_pass;
+mod seal_pipeline;
+mod seal_source;
 mod selection;
 mod selection_history;
 mod serving_slots;
@@ -54,12 +58,14 @@ pub(crate) use self::piece_stream::{PieceSender, receive_batch, receive_sealed_p
 pub use self::reader::RangeReader;
 pub(crate) use self::recovery::Recovery;
 pub use self::relay::RelayStatus;
+pub(crate) use self::seal_journal::StoredJournals;
 use self::space::{SPACE_REQUEST_CAPACITY, SpaceRequest};
 pub use self::staging::StagingTable;
 use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
 use crate::catalog::Catalog;
 use crate::copies::{Copies, Outputs};
+use crate::data_directory::RestoreGeneration;
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
 use crate::rpc::RpcClient;
@@ -85,6 +91,7 @@ pub struct TransferContext {
     pub store: Arc<PieceStore>,
     pub is_relaying_enabled: bool,
     pub learned_link_path: PathBuf,
+    pub(crate) restore_generation: RestoreGeneration,
 }
 
 #[derive(Clone, Debug)]
@@ -195,6 +202,9 @@ impl Transfers {
 
     pub fn get_progress(&self, file_id: FileId) -> Option<TransferProgress> {
         let mut progress = self.progress.lock().get(&file_id).cloned();
+        if let Some(progress) = progress.as_mut().filter(|progress| progress.phase == Phase::Sealing) {
+            progress.waiting_reason = self.context.shares.get_sealing_delay(file_id);
+        }
         for read_back in self.context.store.read_backs().list_entries().iter().filter(|entry| entry.file_id == file_id)
         {
             progress.get_or_insert_with(|| TransferProgress::new(file_id)).show_read_back(read_back);

@@ -1,24 +1,45 @@
-//! Seals a source into the piece store, and serves each piece as soon as it is signed.
+//! Runs a share from its `Offer` to its `Share`, also across restarts and outages of its source.
 
-use std::path::PathBuf;
+use std::ffi::OsStr;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::Arc;
 
-use futures_util::future::try_join_all;
-use parking_lot::Mutex;
-use reelswarm_crypto::{
-    FileId, FileKey, PieceLayout, PieceSealer, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
-};
+use reelswarm_crypto::{FileId, FileKey, PieceLayout};
+use reelswarm_log::FileState;
 use reelswarm_proto::transfer::{FileUse, TransferKind};
-use reelswarm_store::{PieceCopy, PooledBuffer, Source, StoreError, StoredCopy};
+use reelswarm_store::{DatabaseBatch, PieceCopy, Source, StoredCopy};
+use tokio_util::sync::CancellationToken;
 
 use super::delta::RecipeWriter;
-use super::piece_cache::VerifiedPiece;
-use super::session::{Session, SessionEvent};
+use super::seal_journal::{CommitFunction, SealIntent, SealJournal, StoredJournals};
+use super::seal_pass::{SealedContent, Sealer};
+use super::seal_pipeline::SealError;
+use super::seal_source::SourceKeeper;
+use super::session::SessionGuard;
 use super::storage::Target;
-use super::{ShareOptions, TransferContext, Transfers, WORKER_COUNT};
+use super::{ShareOptions, Transfers};
 use crate::blocking::run_blocking;
+use crate::copies::CopyLease;
 use crate::error::{ErrorKind, NodeError};
+use crate::replica::Freshness;
 use crate::sharing::ShareDescription;
+
+/// A smaller source is sealed in about the time that the syncs of its journal and its content would take.
+const MIN_RESUMABLE_BYTES: u64 = 8 << 20;
+
+struct Seal {
+    file_id: FileId,
+    layout: PieceLayout,
+    journal: Arc<SealJournal>,
+    intent: SealIntent,
+}
+
+/// The fields are dropped in their order, so the session ends before its copy loses its lease.
+struct SealTarget {
+    guard: SessionGuard,
+    copy: Arc<StoredCopy>,
+    _lease: CopyLease,
+}
 
 impl Transfers {
     /// Returns as soon as the file can be fetched. Sealing continues in the background.
@@ -28,8 +49,11 @@ impl Transfers {
         let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
             NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
         })?;
-        let source =
-            run_blocking(move || Source::open_with_policy(&path, link_policy).map(Source::with_digest_table)).await?;
+        let open_source = move || {
+            let source = Source::open_with_policy(&path, link_policy)?.with_digest_table();
+            source.build_reference().map(|reference| (source, reference))
+        };
+        let (source, reference) = run_blocking(open_source).await?;
         let warnings = source.warnings().to_vec();
         warnings.iter().for_each(|reason| tracing::warn!(?name, ?reason, "a share lacks metadata"));
         let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
@@ -50,109 +74,158 @@ impl Transfers {
                 Ok(share) => share,
                 Err(error) => return drop(reply.try_send(Err(error))),
             };
+            let is_durable = reference.has_exact_timestamps() && layout.size_bytes() >= MIN_RESUMABLE_BYTES;
+            let journal = SealJournal::new(file_id, layout, is_durable.then(|| transfers.build_commit_function()));
+            let intent = SealIntent {
+                size_bytes: layout.size_bytes(),
+                source: reference,
+                is_source_synced: false,
+                origin: origin.map(|origin| origin.into_os_string().into_vec()),
+                generation: transfers.context.restore_generation,
+            };
+            let seal = Seal { file_id, layout, journal: Arc::new(journal), intent };
             let on_start = || drop(reply.try_send(Ok(file_id)));
-            let result = transfers.seal_source(file_id, &file_key, source, replaced_id, origin, on_start).await;
-            if let Err(error) = result {
-                shares.fail_share(file_id, error.message.clone()).await;
-                drop(reply.try_send(Err(error)));
-            }
+            let result = transfers.seal_new_share(&seal, file_key, source, replaced_id, on_start).await;
+            transfers.end_seal(seal, &result).await;
+            drop(reply.try_send(result.map(|()| file_id)));
         });
         Ok((start_result.recv().await.ok_or_else(NodeError::daemon_stopping)??, warnings))
     }
 
-    async fn seal_source(
+    /// Call it once, with the journals whose shares the replica has got as `resumed_ids`.
+    pub(crate) fn resume_shares(&self, StoredJournals { seals, obsolete_keys }: StoredJournals) {
+        for interrupted in seals {
+            let (file_id, layout, intent) = (interrupted.file_id, interrupted.layout, interrupted.intent.clone());
+            let journal = Arc::new(SealJournal::resume(interrupted, self.build_commit_function()));
+            let (transfers, seal) = (self.clone(), Seal { file_id, layout, journal, intent });
+            let reason = "the daemon has restarted; sealing continues when it has reached the group";
+            self.context.shares.set_sealing_delay(file_id, Some(reason.into()));
+            tokio::spawn(async move {
+                let result = transfers.seal_resumed_share(&seal).await;
+                transfers.end_seal(seal, &result).await;
+            });
+        }
+        if !obsolete_keys.is_empty() {
+            let local_records = obsolete_keys.into_iter().map(|key| (key, None)).collect();
+            let commit = self.build_commit_function();
+            // After a failure, the next start deletes them.
+            tokio::task::spawn_blocking(move || commit(DatabaseBatch { local_records, ..DatabaseBatch::default() }));
+        }
+    }
+
+    fn build_commit_function(&self) -> CommitFunction {
+        let replica = self.context.replica.clone();
+        Box::new(move |batch| replica.commit_batch_blocking(batch))
+    }
+
+    async fn seal_new_share(
         &self,
-        file_id: FileId,
-        file_key: &FileKey,
+        seal: &Seal,
+        file_key: FileKey,
         source: Source,
         replaced_id: Option<FileId>,
-        origin: Option<PathBuf>,
         on_start: impl FnOnce(),
     ) -> Result<(), NodeError> {
-        let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
-        let (TransferContext { copies, shares, .. }, store) = (&*self.context, self.context.store.clone());
+        let (journal, intent) = (seal.journal.clone(), seal.intent.clone());
+        let (target, result) =
+            tokio::join!(self.open_target(seal), run_blocking(move || journal.record_intent(&intent)));
+        let target = target.and_then(|target| result.map(|()| target))?;
+        on_start();
+        let (context, session, key) = (self.context.clone(), target.guard.session.clone(), file_key.clone());
+        let start_writer =
+            move || Ok::<_, NodeError>((RecipeWriter::start(&context, &session, &key, &source, replaced_id), source));
+        let (recipe_writer, source) = run_blocking(start_writer).await?;
+        self.complete_share(seal, &target, file_key, source, recipe_writer).await
+    }
+
+    async fn seal_resumed_share(&self, seal: &Seal) -> Result<(), NodeError> {
+        let (file_id, context) = (seal.file_id, self.context.clone());
+        // The group may have retracted the file or removed this device. After a rollback, it may have the `Share`.
+        let wait_for_group = async {
+            context.replica.wait_until_fresh(Freshness::Reconciled).await;
+            Ok(context.replica.read_log(|log| log.get_file_state(file_id)))
+        };
+        if self.run_until_withdrawn(file_id, wait_for_group).await? != FileState::Offered {
+            return Ok(());
+        }
+        context.shares.set_sealing_delay(file_id, None);
+        let file_key = context.catalog.unwrap_file_key(file_id)?;
+        let file_key = file_key.ok_or_else(|| NodeError::other("its key was lost; share the file again"))?;
+        let target = self.open_target(seal).await?;
+        let session = target.guard.session.clone();
+        tokio::task::spawn_blocking(move || RecipeWriter::serve_stored_recipes(&context, &session));
+        let source = self.run_until_withdrawn(file_id, self.create_keeper(seal).reopen_source()).await?;
+        tracing::info!(%file_id, stored_piece_count = target.copy.count_pieces(), "resuming a share");
+        self.complete_share(seal, &target, file_key, source, None).await
+    }
+
+    fn create_keeper(&self, seal: &Seal) -> SourceKeeper {
+        SourceKeeper::new(seal.file_id, self.context.shares.clone(), seal.journal.clone(), seal.intent.clone())
+    }
+
+    async fn open_target(&self, &Seal { file_id, layout, .. }: &Seal) -> Result<SealTarget, NodeError> {
+        let (copies, store) = (&self.context.copies, self.context.store.clone());
         let reserve_space =
             || copies.reserve_space(file_id, layout.size_bytes(), TransferKind::Seal.get_space_purpose());
         let _lease = self.retry_for_space(None, reserve_space).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let target = Target::new(PieceCopy::Sealed(copy.clone()));
-        let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;
-        on_start();
-        let (context, session, key) = (self.context.clone(), guard.session.clone(), file_key.clone());
-        let start_writer =
-            move || Ok::<_, NodeError>((RecipeWriter::start(&context, &session, &key, &source, replaced_id), source));
-        let (recipe_writer, source) = run_blocking(start_writer).await?;
-        let digest_pieces = source.find_digest_pieces(layout);
-        guard.session.seal_order.lock().start_sealing(layout.piece_count(), &digest_pieces);
+        Ok(SealTarget { guard: self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?, copy, _lease })
+    }
+
+    async fn complete_share(
+        &self,
+        seal: &Seal,
+        target: &SealTarget,
+        file_key: FileKey,
+        source: Source,
+        recipe_writer: Option<RecipeWriter>,
+    ) -> Result<(), NodeError> {
         let sealer = Arc::new(Sealer {
-            session: guard.session.clone(),
-            copy: copy.clone(),
-            source,
+            session: target.guard.session.clone(),
+            copy: target.copy.clone(),
+            journal: seal.journal.clone(),
             recipe_writer,
-            cipher: PieceSealer::new(file_key),
+            file_key: file_key.clone(),
             signing_key: self.context.signing_key.clone(),
-            subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
         });
-        let workers = (0..*WORKER_COUNT).map(|_| {
-            let sealer = sealer.clone();
-            run_blocking(move || sealer.seal_pieces())
-        });
-        let result = self.run_until_withdrawn(file_id, try_join_all(workers)).await;
-        guard.session.seal_order.lock().stop_sealing();
-        result?;
-        let (manifest_root, digest, mut record) = run_blocking(move || {
-            sealer.source.finish_digest_table();
-            digest_pieces.into_iter().try_for_each(|index| sealer.seal_piece(index, None))?;
-            sealer.source.verify_content(layout, &sealer.subtree_hashes.lock())?;
-            sealer.source.verify_unchanged()?;
-            let manifest_root = copy.compute_manifest_root();
-            let digest = combine_subtrees(layout, &sealer.subtree_hashes.lock());
-            copy.commit(manifest_root).map(|()| (manifest_root, digest, sealer.source.encode_file_record()))
-        })
-        .await?;
-        if let Some(origin) = origin {
-            self.append_origin_mark(&mut record, &origin);
+        let SealedContent { manifest_root, digest, mut record } =
+            self.run_until_withdrawn(seal.file_id, self.run_passes(seal, sealer, source)).await?;
+        if let Some(origin) = &seal.intent.origin {
+            self.append_origin_mark(&mut record, OsStr::from_bytes(origin).as_ref());
         }
-        shares.finish_share(file_id, manifest_root, file_key.seal_digest(digest), record).await
+        self.context.shares.finish_share(seal.file_id, manifest_root, file_key.seal_digest(digest), record).await
     }
-}
 
-struct Sealer {
-    session: Arc<Session>,
-    copy: Arc<StoredCopy>,
-    source: Source,
-    recipe_writer: Option<RecipeWriter>,
-    cipher: PieceSealer,
-    signing_key: Arc<SigningKey>,
-    subtree_hashes: Mutex<Vec<SubtreeHash>>,
-}
-
-impl Sealer {
-    fn seal_pieces(&self) -> Result<(), StoreError> {
-        for index in std::iter::from_fn(|| self.session.seal_order.lock().take_index()) {
-            if self.session.seal_order.lock().has_reached(index) {
-                self.session.seal_pacer.wait_for_upload(index);
+    /// Dropping the future stops the threads of the pass.
+    async fn run_passes(&self, seal: &Seal, sealer: Arc<Sealer>, source: Source) -> Result<SealedContent, NodeError> {
+        let (mut keeper, mut source) = (self.create_keeper(seal), Arc::new(source));
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.drop_guard_ref();
+        loop {
+            if seal.layout.size_bytes() >= MIN_RESUMABLE_BYTES {
+                keeper.start_sync(source.clone());
             }
-            self.seal_piece(index, self.recipe_writer.as_ref())?;
+            let (sealer, pass_source, cancellation) = (sealer.clone(), source.clone(), cancellation.clone());
+            match run_blocking(move || Ok::<_, NodeError>(sealer.run_pass(&pass_source, &cancellation))).await? {
+                Ok(content) => return Ok(content),
+                Err(SealError::Source(error)) => source = Arc::new(keeper.recover_source(source, error).await?),
+                Err(SealError::Final(error)) => return Err(error),
+            }
         }
-        Ok(())
     }
 
-    fn seal_piece(&self, index: u32, recipe_writer: Option<&RecipeWriter>) -> Result<(), StoreError> {
-        let layout = self.session.storage.layout();
-        self.source.advise_sequential_read(layout.plaintext_offset(index));
-        let mut buffer = PooledBuffer::new(layout.ciphertext_len(index));
-        let subtree_hash = self.source.read_piece(layout, index, &mut buffer[..layout.plaintext_len(index)])?;
-        self.subtree_hashes.lock()[index as usize] = subtree_hash;
-        self.cipher.seal_piece(index, &mut buffer);
-        let signed_hash = SignedHash::sign(&self.signing_key, self.session.file_id, layout, index, hash_piece(&buffer));
-        self.copy.write_piece(index, &buffer, signed_hash)?;
-        if let Some(writer) = recipe_writer {
-            writer.write_recipe(&self.source, index, &buffer, signed_hash);
+    async fn end_seal(&self, Seal { file_id, journal, .. }: Seal, result: &Result<(), NodeError>) {
+        let shares = &self.context.shares;
+        shares.set_sealing_delay(file_id, None);
+        if let Err(error) = result {
+            shares.fail_share(file_id, error.message.clone()).await;
         }
-        let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(buffer) };
-        self.session.cache.lock().insert_piece(index, piece);
-        self.session.report_event(SessionEvent::Sealed(index));
-        Ok(())
+        // If the outcome is not in the log, or the deletion fails, the next start finds the journal.
+        if journal.is_durable()
+            && self.context.replica.read_log(|log| log.get_file_state(file_id)) != FileState::Offered
+        {
+            tokio::task::spawn_blocking(move || journal.delete_records());
+        }
     }
 }

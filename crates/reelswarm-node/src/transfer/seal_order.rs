@@ -1,6 +1,6 @@
 //! The order in which the sharer seals: the pieces that readers wait for, and otherwise ascending.
 //!
-//! Invariant: each index is taken once, so no nonce seals two plaintexts (I8).
+//! Invariant: each index is taken once after each start, so no two threads seal one piece (I8).
 
 use std::ops::Range;
 
@@ -17,14 +17,9 @@ pub struct SealOrder {
 }
 
 impl SealOrder {
-    /// Makes every piece outside `excluded_indexes` pending.
-    pub fn start_sealing(&mut self, piece_count: u32, excluded_indexes: &Range<u32>) {
-        assert!(self.pending_flags.is_empty(), "a session seals once");
-        self.pending_flags = (0..piece_count).map(|index| !excluded_indexes.contains(&index)).collect();
-    }
-
-    pub fn stop_sealing(&mut self) {
-        self.pending_flags.fill(false);
+    /// `pending_flags` has one element for each piece.
+    pub fn start_sealing(&mut self, pending_flags: Vec<bool>) {
+        (self.pending_flags, self.next_index) = (pending_flags, 0);
     }
 
     pub fn prioritize_pieces(&mut self, indexes: Range<u32>) {
@@ -59,7 +54,7 @@ mod tests {
     fn prioritized_pieces_come_first_and_no_range_repeats_an_index() {
         for seed in 0..200 {
             let (mut order, mut rng) = (SealOrder::default(), StdRng::seed_from_u64(seed));
-            order.start_sealing(100, &(3..5));
+            order.start_sealing((0..100).map(|index| !(3..5).contains(&index)).collect());
             order.prioritize_pieces(98..u32::MAX);
             let mut indexes = Vec::from_iter((0..3).filter_map(|_| order.take_index()));
             assert_eq!(indexes, [98, 99, 0]);

@@ -44,6 +44,9 @@ pub struct StoredState {
     pub copies: Vec<StoredCopyInfo>,
     /// The file and the size of each published output that has a record.
     pub outputs: Vec<(FileId, u64)>,
+    /// The offers of earlier processes that the driver goes on sealing. Each needs a `FinishShare` or a `FailShare`, and
+    /// any other offer of this device is abandoned.
+    pub resumed_ids: Vec<FileId>,
     /// The piece store's volume.
     pub volume: VolumeSpace,
 }

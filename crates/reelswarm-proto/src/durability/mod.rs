@@ -158,6 +158,8 @@ pub(crate) struct Durability {
     device_id: DeviceId,
     /// The run ID of this process's share numbers.
     run_id: u64,
+    /// [`StoredState::resumed_ids`].
+    resumed_ids: Vec<FileId>,
     settings: Settings,
     rng: StdRng,
     outputs: Vec<Output>,
@@ -226,6 +228,7 @@ impl Durability {
         Ok(Self {
             device_id,
             run_id,
+            resumed_ids: stored.resumed_ids.clone(),
             detector: FailureDetector::new(
                 &settings,
                 presence.detector,

@@ -48,8 +48,10 @@ pub(super) struct Shortfall {
 }
 
 impl Durability {
+    /// Whether this process has started or resumed the share.
     pub(super) fn is_from_this_run(&self, file_id: FileId) -> bool {
-        file_id.device() == self.device_id && file_id.share_number().run_id == self.run_id
+        (file_id.device() == self.device_id && file_id.share_number().run_id == self.run_id)
+            || self.resumed_ids.contains(&file_id)
     }
 
     /// Whether this process is sealing `file_id`.

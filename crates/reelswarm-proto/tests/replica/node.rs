@@ -53,6 +53,7 @@ impl Disk {
             log: Log::load(group_id, self.entries.values().cloned()),
             local_records: self.records.clone().into_iter().collect(),
             copies: self.copies.iter().map(describe_copy).collect(),
+            resumed_ids: Vec::new(),
             volume: VolumeSpace::new_empty(1 << 40),
         }
     }

@@ -219,6 +219,7 @@ impl<S: Scenario> Machine<S> {
             local_records: self.disk.local_records.clone().into_iter().collect(),
             copies: self.disk.copies.iter().map(describe_copy).collect(),
             outputs: self.disk.outputs.clone().into_iter().collect(),
+            resumed_ids: Vec::new(),
             volume: self.measure_volume(),
         }
     }

@@ -91,6 +91,7 @@ pub fn start_replica(device: &DeviceSecrets, log: Log, rng: &mut StdRng, now: Du
         local_records: Vec::new(),
         copies: Vec::new(),
         outputs: Vec::new(),
+        resumed_ids: Vec::new(),
         volume: VolumeSpace::new_empty(1 << 50),
     };
     let replica = Replica::new(identity, Settings::default(), stored, StdRng::from_rng(rng), now)?;

@@ -204,12 +204,29 @@ impl PackedDirectory {
         Ok(())
     }
 
+    /// Hashes the listing, the items in memory, and the version of each other file.
+    pub fn hash_items(&self, hasher: &mut blake3::Hasher, has_exact_timestamps: bool) {
+        hasher.update(self.listing.get_encoded_part(0, usize::MAX));
+        for item in &self.items {
+            if let Item::InMemory(content) = item {
+                hasher.update(content);
+            }
+        }
+        self.iter_files().for_each(|(_, version)| version.hash_version(hasher, has_exact_timestamps));
+    }
+
+    /// Iterates over the regular files that are read from their volume, with their entry indexes.
+    pub fn iter_files(&self) -> impl Iterator<Item = (usize, &ItemVersion)> {
+        let files = self.iter_versions().filter(|(_, entry, _)| matches!(entry.kind, EntryKind::File { .. }));
+        files.map(|(index, _, version)| (index, version))
+    }
+
     fn iter_versions(&self) -> impl Iterator<Item = (usize, &Entry, &ItemVersion)> {
         let entries = self.listing.entries().iter().zip(&self.items).enumerate();
         entries.filter_map(|(index, (entry, item))| Some((index, entry, item.version()?)))
     }
 
-    fn get_path(&self, entry_index: usize) -> PathBuf {
+    pub fn get_path(&self, entry_index: usize) -> PathBuf {
         get_item_path(&self.root, &self.listing.entries()[entry_index], &self.items[entry_index])
     }
 }

@@ -1,6 +1,7 @@
 //! Reads the plaintext of a share, and detects a source that changes while it is being sealed.
 
 mod directory;
+mod reference;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -8,12 +9,14 @@ mod writers;
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece};
 use reelswarm_sys::CacheAdvice;
 
 use self::directory::PackedDirectory;
+pub use self::reference::SourceReference;
 use self::version::{ItemVersion, wait_for_timestamp_tick};
 use self::writers::{SourceFile, WriterDetector};
 use crate::attributes::{AttributeSnapshot, FileRecord};
@@ -33,6 +36,8 @@ const EVICTION_DISTANCE_BYTES: u64 = 64 << 20;
 /// A regular file, or a directory presented as its packed stream.
 pub struct Source {
     path: PathBuf,
+    link_policy: LinkPolicy,
+    device_number: u64,
     content: Content,
     size_bytes: u64,
     should_evict: bool,
@@ -70,7 +75,8 @@ impl Source {
         };
         PieceLayout::new(size_bytes)?;
         let should_evict = reelswarm_sys::should_evict(&path, size_bytes);
-        Ok(Self { path, content, size_bytes, should_evict, warnings: warnings.into_messages() })
+        let (device_number, warnings) = (metadata.dev(), warnings.into_messages());
+        Ok(Self { path, link_policy, device_number, content, size_bytes, should_evict, warnings })
     }
 
     /// Gives a directory the table of its files' digests, unless it is at a limit of the format.

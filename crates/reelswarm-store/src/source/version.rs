@@ -46,6 +46,20 @@ impl ItemVersion {
         }
     }
 
+    pub fn device_number(&self) -> u64 {
+        self.identity.0
+    }
+
+    /// Hashes only what a volume keeps when it is mounted again. Without exact timestamps, that excludes the inode
+    /// number and the ctime.
+    pub fn hash_version(&self, hasher: &mut blake3::Hasher, has_exact_timestamps: bool) {
+        let (inode, changed_time) =
+            if has_exact_timestamps { (self.identity.1, self.changed_time) } else { (0, (0, 0)) };
+        let times = [self.modified_time.0, self.modified_time.1, changed_time.0, changed_time.1];
+        hasher.update([self.size_bytes, inode].map(u64::to_le_bytes).as_flattened());
+        hasher.update(times.map(i64::to_le_bytes).as_flattened());
+    }
+
     /// Whether an unchanged ctime does not rule out a write.
     pub fn needs_second_read(&self) -> bool {
         self.has_metadata_change.load(Ordering::Relaxed) || self.may_hide_writes.load(Ordering::Relaxed)

@@ -1,6 +1,6 @@
 //! `share`, `shares` and `status FILE`.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use reelswarm_node::api::messages::{DismissShare, GetShareStatus, ListShares, Seconds, ShareFile};
 use reelswarm_node::sharing::{ShareState, ShareStatus};
@@ -15,6 +15,10 @@ use crate::output::text::{format_count, format_duration, format_size, format_tim
 use crate::output::{Failure, print_warnings};
 use crate::session::Session;
 
+/// Covers a restart by the service manager, and an upgrade.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
+const RECONNECTION_INTERVAL: Duration = Duration::from_millis(250);
+
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
     let ShareArguments { path, name, tags, copies, follow_links, replaces, wait } = arguments;
     let start_time = Instant::now();
@@ -26,10 +30,12 @@ pub async fn share_file(session: &Session, arguments: ShareArguments) -> Command
     if !wait.no_wait {
         // Receipts decide the state of this share, so it is right even before the daemon has reached the group.
         session.client.set_offline(true);
-        let remaining_time = wait.timeout.map(|timeout| Seconds(timeout.0.saturating_sub(start_time.elapsed())));
-        let result = wait_until_settled(session, &status.file_id.to_string(), remaining_time).await;
+        let get_remaining_time = || wait.timeout.map(|timeout| Seconds(timeout.0.saturating_sub(start_time.elapsed())));
+        let result = wait_across_restarts(session, &status.file_id.to_string(), get_remaining_time).await;
         let settled_status = result.map_err(|error| {
-            let message = format!("share {short_id} is not confirmed as saved: {error}");
+            let message = format!(
+                "share {short_id} is not confirmed as saved: {error}\nCheck it with `reelswarm status {short_id}`."
+            );
             Failure::with_partial_result(NodeError::new(error.kind, message), &status)
         })?;
         status = ShareStatus { warnings: status.warnings, ..settled_status };
@@ -45,6 +51,34 @@ pub async fn share_file(session: &Session, arguments: ShareArguments) -> Command
         ShareState::Pending | ShareState::Saved => return session.format.print_result(&status, render_share_status),
     };
     Err(Failure::with_partial_result(error, &status))
+}
+
+/// A share outlasts its daemon's process. If no later process reports on it, the error is that of the disconnection.
+async fn wait_across_restarts(
+    session: &Session,
+    file: &str,
+    get_remaining_time: impl Fn() -> Option<Seconds>,
+) -> Result<ShareStatus, NodeError> {
+    let disconnection = match wait_until_settled(session, file, get_remaining_time()).await {
+        Err(error) if error.kind == ErrorKind::DaemonNotRunning => error,
+        result => return result,
+    };
+    print_warnings(&[format!("the daemon has stopped; waiting {} s for its restart", RESTART_TIMEOUT.as_secs())]);
+    // The next process may have a restored database, which lacks the outcome until it has reached the group.
+    session.client.set_offline(false);
+    let mut contact_time = Instant::now();
+    while contact_time.elapsed() < RESTART_TIMEOUT && get_remaining_time().is_none_or(|time| !time.0.is_zero()) {
+        tokio::time::sleep(RECONNECTION_INTERVAL).await;
+        let request_time = Instant::now();
+        match wait_until_settled(session, file, get_remaining_time()).await {
+            Ok(status) => return Ok(status),
+            Err(error) if !matches!(error.kind, ErrorKind::DaemonNotRunning | ErrorKind::Timeout) => break,
+            // Only a daemon that has accepted the request delays its failure.
+            Err(_) if request_time.elapsed() > RECONNECTION_INTERVAL => contact_time = Instant::now(),
+            Err(_) => {}
+        }
+    }
+    Err(disconnection)
 }
 
 async fn wait_until_settled(session: &Session, file: &str, timeout: Option<Seconds>) -> Result<ShareStatus, NodeError> {

@@ -64,6 +64,7 @@ fn interrupted_share_is_an_event_and_no_lasting_alarm_of_a_subscriber() {
     sharer.start_share(&["large.mov", "--tag", "cuts"]);
     fetcher.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["state"] == "running");
     sharer.kill_daemon();
+    std::fs::remove_file(workspace.get_path("large.mov")).unwrap();
     sharer.start_daemon();
     assert_eq!(wait_for_events(&sharer, "0", &["share_failed"])[0]["name"], "large.mov");
     wait_for_events(&fetcher, "0", &["fetch_failed"]);
@@ -131,6 +132,7 @@ fn offer_of_an_earlier_run_is_no_failure_before_the_reconciliation() {
     std::fs::File::create(workspace.get_path("large.mov")).unwrap().set_len(1 << 30).unwrap();
     ana.start_share(&["large.mov"]);
     ana.kill_daemon();
+    std::fs::remove_file(workspace.get_path("large.mov")).unwrap();
     ben.stop_daemon();
     ana.start_daemon();
     ana.run_json(&["fetch", &file_id, "--offline", "--output", "output"]);

@@ -159,9 +159,11 @@ fn pending_and_failed_shares_stay_listed_across_restarts_until_dismissed() {
     node.publish_file(&["pending.mov"]);
     let source = fs::File::create(workspace.get_path("large.mov")).unwrap();
     source.set_len(1 << 30).unwrap();
-    node.start_share(&["large.mov", "--name", "interrupted.mov"]);
+    let interrupted_id = node.start_share(&["large.mov", "--name", "interrupted.mov"]);
     node.kill_daemon();
+    source.set_len(1 << 29).unwrap();
     node.start_daemon();
+    node.wait_for_json(&["status", &interrupted_id], |status| status["state"] == "failed");
     let changed_id = node.start_share(&["large.mov", "--name", "changed.mov"]);
     source.set_len(1).unwrap();
     node.wait_for_json(&["status", &changed_id], |status| status["state"] == "failed");
@@ -171,7 +173,7 @@ fn pending_and_failed_shares_stay_listed_across_restarts_until_dismissed() {
     let reply = node.run_json(&["shares"]);
     let expected = [
         ("pending.mov", "pending", "member"),
-        ("interrupted.mov", "failed", "interrupted"),
+        ("interrupted.mov", "failed", "changed"),
         ("changed.mov", "failed", "changed"),
     ];
     for (name, state, reason) in expected {

@@ -44,10 +44,10 @@ fn source_that_changes_during_sealing_fails_the_share() {
 }
 
 #[test]
-fn crash_during_sealing_fails_the_fetches_after_the_restart() {
+fn source_that_changes_after_a_crash_fails_the_fetches_after_the_restart() {
     let workspace = Workspace::new();
     let [mut sharer, fetchers @ ..] = workspace.start_group(["sharer", "bob", "carol"]);
-    create_sparse_source(&workspace);
+    let source = create_sparse_source(&workspace);
     workspace.create_directory("outputs");
     let file_id = sharer.start_share(&["large.mov"]);
     sharer.signal_daemon(Signal::STOP);
@@ -62,6 +62,7 @@ fn crash_during_sealing_fails_the_fetches_after_the_restart() {
         reply["transfers"][0]["completed_bytes"].as_u64() > Some(0)
     });
     sharer.kill_daemon();
+    source.write_all_at(b"rewritten", LARGE_SOURCE_BYTES / 2).unwrap();
     sharer.start_daemon();
     for fetch in fetches {
         fetch.wait_for_exit().expect_failure(6, "failed");

@@ -10,6 +10,7 @@ use reelswarm_delta::{Match, Matcher, Recipe, RecipeCodec, SEGMENT_BYTES, Sample
 use reelswarm_store::{RecipeTable, Source};
 
 use super::base::{BaseContent, select_base};
+use super::negotiation::{Negotiation, load_recipes};
 use super::shared_recipes::SharedRecipes;
 use crate::transfer::TransferContext;
 use crate::transfer::session::{Session, SessionEvent};
@@ -54,6 +55,14 @@ impl RecipeWriter {
         let samples = SampleIndex::sample_base(&base, &|| Instant::now() > deadline);
         let (segments, idle_buffers) = Default::default();
         Some(Self { recipes, signing_key, matcher: Matcher::new(base, samples), segments, idle_buffers })
+    }
+
+    /// Blocks. Serves the recipes that an earlier process has written. The matcher is not deterministic, and no
+    /// fingerprint covers its result, so a resumed share writes no further ones (invariant I8).
+    pub fn serve_stored_recipes(context: &TransferContext, session: &Arc<Session>) {
+        if let Some(request) = Negotiation::new(session.file_id, session.storage.layout()).poll_load(Duration::ZERO) {
+            session.report_event(SessionEvent::RecipesLoaded(load_recipes(context, request, false)));
+        }
     }
 
     /// Call it at most once for each `index`, since that is the nonce of the recipe.
