@@ -14,6 +14,7 @@ const SEALED_VALUE_BYTES: usize = KEY_BYTES + TAG_BYTES;
 const COMMITMENT_CONTEXT: &str = "reelswarm v1 file key commitment";
 const DIGEST_KEY_CONTEXT: &str = "reelswarm v1 digest key";
 const RECORD_KEY_CONTEXT: &str = "reelswarm v1 file record key";
+const DESCRIPTION_KEY_CONTEXT: &str = "reelswarm v2 file description key";
 const TABLE_KEY_CONTEXT: &str = "reelswarm v1 output table key";
 
 /// A key that can be the payload of a key wrap.
@@ -104,35 +105,48 @@ impl FileKey {
     }
 
     /// Encrypts the metadata of a single file. The nonce is fixed, so a file key must seal only one `record`.
-    pub fn seal_record(&self, mut record: Vec<u8>) -> Vec<u8> {
-        derive_cipher(RECORD_KEY_CONTEXT, self.expose_secret(), &[])
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut record)
-            .expect("a record is within the AES-GCM length limit");
-        record
+    pub fn seal_record(&self, record: Vec<u8>) -> Vec<u8> {
+        self.seal_bytes(RECORD_KEY_CONTEXT, &[], record)
     }
 
-    pub fn open_record(&self, mut sealed_record: Vec<u8>) -> Result<Vec<u8>, CryptoError> {
-        derive_cipher(RECORD_KEY_CONTEXT, self.expose_secret(), &[])
-            .open_in_place(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut sealed_record)
-            .map(|record| record.to_vec())
-            .map_err(|_| CryptoError::RecordAuthenticationFailed)
+    pub fn open_record(&self, sealed_record: Vec<u8>) -> Result<Vec<u8>, CryptoError> {
+        self.open_bytes(RECORD_KEY_CONTEXT, &[], sealed_record).ok_or(CryptoError::RecordAuthenticationFailed)
+    }
+
+    /// Encrypts the name and tags of a project file. The nonce is fixed, so a file key must seal only one `description`.
+    pub fn seal_description(&self, description: Vec<u8>) -> Vec<u8> {
+        self.seal_bytes(DESCRIPTION_KEY_CONTEXT, &[], description)
+    }
+
+    pub fn open_description(&self, sealed_description: Vec<u8>) -> Option<Vec<u8>> {
+        self.open_bytes(DESCRIPTION_KEY_CONTEXT, &[], sealed_description)
     }
 
     /// Encrypts plaintext that an output's record keeps, under a single-use key derived from a random 256-bit salt.
-    pub fn seal_tables(&self, mut tables: Vec<u8>, rng: &mut impl CryptoRng) -> Vec<u8> {
+    pub fn seal_tables(&self, tables: Vec<u8>, rng: &mut impl CryptoRng) -> Vec<u8> {
         let salt = *generate_secret(rng);
-        derive_cipher(TABLE_KEY_CONTEXT, self.expose_secret(), &salt)
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut tables)
-            .expect("the tables are within the AES-GCM length limit");
-        tables.extend(salt);
-        tables
+        let mut sealed_tables = self.seal_bytes(TABLE_KEY_CONTEXT, &salt, tables);
+        sealed_tables.extend(salt);
+        sealed_tables
     }
 
     pub fn open_tables(&self, mut sealed_tables: Vec<u8>) -> Option<Vec<u8>> {
-        let (ciphertext, salt) = sealed_tables.split_last_chunk_mut::<KEY_BYTES>()?;
-        let cipher = derive_cipher(TABLE_KEY_CONTEXT, self.expose_secret(), &salt[..]);
-        let tables = cipher.open_in_place(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), ciphertext);
-        tables.ok().map(|tables| tables.to_vec())
+        let salt = sealed_tables.split_off(sealed_tables.len().checked_sub(KEY_BYTES)?);
+        self.open_bytes(TABLE_KEY_CONTEXT, &salt, sealed_tables)
+    }
+
+    /// Uses the all-zero nonce, so each pair of `context` and `salt` must seal only one value.
+    fn seal_bytes(&self, context: &str, salt: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {
+        derive_cipher(context, self.expose_secret(), salt)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut bytes)
+            .expect("metadata is within the AES-GCM length limit");
+        bytes
+    }
+
+    fn open_bytes(&self, context: &str, salt: &[u8], mut sealed: Vec<u8>) -> Option<Vec<u8>> {
+        let cipher = derive_cipher(context, self.expose_secret(), salt);
+        let bytes = cipher.open_in_place(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut sealed);
+        bytes.ok().map(|bytes| bytes.to_vec())
     }
 
     fn derive_digest_cipher(&self) -> LessSafeKey {

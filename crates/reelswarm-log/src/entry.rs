@@ -62,6 +62,7 @@ pub enum EntryKind {
     GracePeriod,
     Site,
     DeviceName,
+    Project,
     /// An entry of a later release.
     Unknown,
 }
@@ -96,6 +97,7 @@ impl EntryKind {
             GracePeriod,
             Site,
             DeviceName,
+            Project,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }

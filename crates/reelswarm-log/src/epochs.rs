@@ -11,7 +11,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use crate::interner::{DeviceIndex, DeviceInterner};
 use crate::membership::Membership;
 use crate::payload::{Admit, Epoch};
-use crate::{EntryId, VerifiedEntry};
+use crate::{Audience, EntryId, EntryKind, Log, VerifiedEntry};
 
 #[derive(Clone, Default)]
 struct EpochNode {
@@ -34,7 +34,7 @@ impl EpochNode {
     }
 }
 
-/// Clean epochs and single devices that together cover exactly the current devices.
+/// Clean epochs and single devices that together cover exactly the current devices of an audience.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cover {
     /// Each with the number of devices that it adds, largest first.
@@ -166,8 +166,16 @@ impl EpochGraph {
 
     /// Marks the epochs that only current devices can derive. An epoch with a missing ancestor or an unknown
     /// recipient is not clean, because the missing entry could reveal a removed device.
-    fn mark_clean_epochs(&self, membership: &Membership, is_current: impl Fn(DeviceIndex) -> bool) -> Vec<bool> {
-        let mut is_clean: Vec<bool> = self.nodes.iter().map(EpochNode::is_resolved).collect();
+    fn mark_clean_epochs(
+        &self,
+        membership: &Membership,
+        audience: Audience,
+        is_current: impl Fn(DeviceIndex) -> bool,
+    ) -> Vec<bool> {
+        // Whoever has the root key can name any inviter as the creator of an `Admit`, so a project uses only `Rekey`s.
+        let is_permitted = |entry: &VerifiedEntry| audience == Audience::Everyone || entry.kind() == EntryKind::Rekey;
+        let is_candidate = |node: &EpochNode| node.is_resolved() && node.entry.as_ref().is_some_and(is_permitted);
+        let mut is_clean: Vec<bool> = self.nodes.iter().map(is_candidate).collect();
         for index in membership.iter_revoked_epochs().filter_map(|epoch_id| self.node_indexes.get(&epoch_id)) {
             is_clean[*index] = false;
         }
@@ -184,22 +192,24 @@ impl EpochGraph {
         is_clean
     }
 
-    /// Covers the current devices greedily with the clean head epochs that pass `has_key`, largest first. An epoch
-    /// is used only if it covers at least `min_gain` further devices. A restricted device counts as not current, unless
-    /// it is `author_id`, which knows the key that it wraps.
+    /// Covers the current devices of `audience` greedily with the clean head epochs that pass `has_key`, largest first.
+    /// An epoch is used only if it covers at least `min_gain` further devices. A restricted device and one outside
+    /// `audience` count as not current, except `author_id`, which knows the key that it wraps.
     pub fn compute_cover(
         &self,
-        membership: &Membership,
+        log: &Log,
+        audience: Audience,
         author_id: DeviceId,
         has_key: impl Fn(EntryId) -> bool,
         min_gain: usize,
     ) -> Cover {
-        let is_recipient =
-            |&id: &DeviceId| membership.may_receive_keys(id) || (id == author_id && membership.is_current(id));
+        let is_recipient = |&id: &DeviceId| {
+            (log.may_receive_keys(id) && log.is_in_audience(audience, id)) || (id == author_id && log.is_current(id))
+        };
         let current_flags: Vec<bool> = self.interner.device_ids().iter().map(is_recipient).collect();
         let is_current = |device_index: DeviceIndex| current_flags[device_index as usize];
         let get_id = |index: usize| self.nodes[index].entry.as_ref().expect("a clean epoch is resolved").id();
-        let is_clean = self.mark_clean_epochs(membership, is_current);
+        let is_clean = self.mark_clean_epochs(&log.membership, audience, is_current);
         let is_usable: Vec<bool> =
             (0..self.nodes.len()).map(|index| is_clean[index] && has_key(get_id(index))).collect();
 

@@ -4,7 +4,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use thiserror::Error;
 
 use crate::limits::{AUTHORING_QUOTA_BYTES, MIN_ID_PREFIX_DIGITS};
-use crate::{FileState, GroupId, RemovalTarget};
+use crate::{FileState, GroupId, MAX_PRIVATE_DESCRIPTION_BYTES, ProjectId, RemovalTarget};
 
 /// File IDs that the message of an ambiguous query names.
 const MAX_LISTED_CANDIDATES: usize = 5;
@@ -66,6 +66,26 @@ pub enum AuthorError {
     WrongInviter,
     #[error("another admin device has signed a site change with the highest possible version; remove that device")]
     SiteVersionOverflow,
+    #[error("a project named {0:?} already exists; choose another name")]
+    DuplicateProjectName(String),
+    #[error("no project has the ID {0}; `reelswarm project list` shows the projects")]
+    UnknownProject(ProjectId),
+    #[error("this member is not in project {0:?}; ask an admin to run `reelswarm project add`")]
+    NotOnRoster(String),
+    #[error("project {0:?} is closed, and takes no further file")]
+    ProjectClosed(String),
+    #[error("this group requires an audience for each share; pass --project NAME, or --everyone for the whole group")]
+    AudienceRequired,
+    #[error(
+        "file {0} has another audience, which its versions keep; leave out --project and --everyone, or share without \
+         --replaces"
+    )]
+    OtherAudience(FileId),
+    #[error(
+        "the name and tags have {size_bytes} bytes, and those of a project file may have {MAX_PRIVATE_DESCRIPTION_BYTES}; \
+         pass a shorter --name or fewer tags"
+    )]
+    DescriptionTooLong { size_bytes: usize },
     #[error("every holdings slot of this device is full; unseed some files")]
     TooManyHoldings,
     #[error(
@@ -83,7 +103,15 @@ impl AuthorError {
         use AuthorError::*;
         matches!(
             self,
-            NotCurrent | NotAdmin | RootKeyRequired | WrongRootKey | WrongInviter | NotSharer(_) | NoFileKey(_)
+            NotCurrent
+                | NotAdmin
+                | RootKeyRequired
+                | WrongRootKey
+                | WrongInviter
+                | NotSharer(_)
+                | NoFileKey(_)
+                | NotOnRoster(_)
+                | ProjectClosed(_)
         )
     }
 }

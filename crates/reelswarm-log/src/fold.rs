@@ -18,6 +18,7 @@ use crate::losses::LossTable;
 use crate::membership::Membership;
 use crate::payload::{Payload, Role};
 use crate::postponed::{Delivery, PostponedPool};
+use crate::projects::{ProjectTable, Projects};
 use crate::register::{Register, WriteOutcome, write_register};
 use crate::shards::ShardCache;
 use crate::sites::SiteTable;
@@ -54,7 +55,7 @@ pub struct LogChange {
     pub retractions: Vec<FileChange>,
     /// Devices that became current, ceased to be current or published a `DeviceInfo` or `Machine`.
     pub changed_devices: Vec<DeviceId>,
-    /// Whether devices, their `DeviceInfo` or the key epochs may have changed.
+    /// Whether devices, their `DeviceInfo`, the projects or the key epochs may have changed.
     pub is_membership_changed: bool,
     /// Whether entries may have been voided or restored. If so, files outside `changed_files` may have changed too.
     pub is_validity_changed: bool,
@@ -70,9 +71,10 @@ pub struct Log {
     needs_upgrade: bool,
     pub(crate) membership: Membership,
     pub(crate) epochs: EpochGraph,
-    /// The number of membership and `Finalize` entries, which identifies the inputs of a key cover.
+    /// The number of membership, `Finalize` and `Project` entries, which identifies the inputs of a key cover.
     pub(crate) membership_version: u64,
     device_version: u64,
+    key_version: u64,
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
@@ -86,6 +88,8 @@ pub struct Log {
     pub(crate) withholdings: WithholdingTable,
     pub(crate) losses: LossTable,
     pub(crate) site_changes: SiteTable,
+    pub(crate) project_changes: ProjectTable,
+    pub(crate) projects: OnceLock<Projects>,
     /// Cached, because each share needs it and computing it visits every device.
     pub(crate) withheld_members: OnceLock<BTreeSet<MemberId>>,
     pub(crate) usage: UsageTable,
@@ -104,6 +108,7 @@ impl Log {
             epochs: EpochGraph::default(),
             membership_version: 0,
             device_version: 0,
+            key_version: 0,
             files: FileTable::default(),
             holdings: HoldingsTable::default(),
             device_infos: BTreeMap::new(),
@@ -115,6 +120,8 @@ impl Log {
             withholdings: WithholdingTable::default(),
             losses: LossTable::default(),
             site_changes: SiteTable::default(),
+            project_changes: ProjectTable::default(),
+            projects: OnceLock::new(),
             withheld_members: OnceLock::new(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
@@ -163,7 +170,11 @@ impl Log {
             let may_change_sites =
                 change.is_validity_changed || change.added.iter().any(|entry| entry.kind() == EntryKind::Site);
             self.device_version += u64::from(may_change_sites || !change.changed_devices.is_empty());
+            let has_grant =
+                change.added.iter().any(|entry| matches!(entry.kind(), EntryKind::Grant | EntryKind::Preserve));
+            self.key_version += u64::from(has_grant || change.is_membership_changed);
             if change.is_validity_changed {
+                self.projects.take();
                 self.shards = ShardCache::default();
                 self.files.invalidate_all_devices();
             }
@@ -307,6 +318,10 @@ impl Log {
                 self.site_changes.entry(entry.author()).or_default().push((entry.clone(), site_change));
                 return true;
             }
+            Payload::Project(project_change) => {
+                self.project_changes.entry(entry.author()).or_default().push((entry.clone(), project_change));
+                self.projects.take();
+            }
             Payload::Preserve(encoding) => {
                 let preserved = VerifiedEntry::from_trusted_bytes(&encoding).expect("`decode_payload` has verified it");
                 self.files.preserve_entry(preserved, entry.author(), change);
@@ -372,6 +387,11 @@ impl Log {
     /// Increases with each insertion that has [`LogChange::changed_devices`] or may change [`Self::compute_sites`].
     pub fn device_version(&self) -> u64 {
         self.device_version
+    }
+
+    /// Increases with each insertion that may give a device the key of an earlier `Offer` or `Share`.
+    pub fn key_version(&self) -> u64 {
+        self.key_version
     }
 
     pub fn entry_count(&self) -> usize {

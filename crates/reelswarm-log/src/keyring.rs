@@ -9,7 +9,8 @@ use reelswarm_crypto::{AgreementKey, AgreementPublicKey, DeviceId, Digest, Epoch
 
 use crate::epochs::Cover;
 use crate::payload::{Admit, Epoch, Payload};
-use crate::{EntryId, Log, VerifiedEntry};
+use crate::project_files::find_scope;
+use crate::{Audience, EntryId, Log, VerifiedEntry};
 
 pub(crate) struct DerivedEpoch {
     pub key: EpochKey,
@@ -25,20 +26,23 @@ pub(crate) struct DerivedKeys {
     processed_count: usize,
     /// The admissions of this device.
     admissions: Vec<Admit>,
-    /// The latest cover and the membership version for which it was computed.
-    cached_cover: Option<(u64, Cover)>,
+    covers: BTreeMap<Audience, Cover>,
+    /// The membership version for which `covers` were computed.
+    cover_version: u64,
 }
 
 impl DerivedKeys {
-    pub fn compute_cover(&self, log: &Log, author_id: DeviceId, min_gain: usize) -> Cover {
-        log.epochs.compute_cover(&log.membership, author_id, |epoch_id| self.epochs.contains_key(&epoch_id), min_gain)
+    pub fn compute_cover(&self, log: &Log, audience: Audience, author_id: DeviceId, min_gain: usize) -> Cover {
+        log.epochs.compute_cover(log, audience, author_id, |epoch_id| self.epochs.contains_key(&epoch_id), min_gain)
     }
 
     /// Returns the cover with the fewest direct wraps.
-    pub fn get_cover(&mut self, log: &Log, author_id: DeviceId) -> Cover {
-        let cached = self.cached_cover.take().filter(|(version, _)| *version == log.membership_version);
-        let current = cached.unwrap_or_else(|| (log.membership_version, self.compute_cover(log, author_id, 1)));
-        self.cached_cover.insert(current).1.clone()
+    pub fn get_cover(&mut self, log: &Log, audience: Audience, author_id: DeviceId) -> Cover {
+        if std::mem::replace(&mut self.cover_version, log.membership_version) != log.membership_version {
+            self.covers.clear();
+        }
+        let cover = self.covers.remove(&audience).unwrap_or_else(|| self.compute_cover(log, audience, author_id, 1));
+        self.covers.entry(audience).or_insert(cover).clone()
     }
 }
 
@@ -72,7 +76,7 @@ impl Keyring {
 
     /// Returns how many current devices would need a direct wrap in a share by this device. A `Rekey` makes it zero.
     pub fn count_uncovered_devices(&self, log: &Log) -> usize {
-        self.derive_keys(log).get_cover(log, self.device_id).uncovered_devices.len()
+        self.derive_keys(log).get_cover(log, Audience::Everyone, self.device_id).uncovered_devices.len()
     }
 
     /// Returns the epochs whose keys this device can derive, sorted. For tests of the key cover.
@@ -89,14 +93,16 @@ impl Keyring {
     ) -> Option<(FileKey, Option<EntryId>)> {
         entries.iter().find_map(|entry| {
             let (file_id, wraps) = entry.decode_payload()?.into_file_wraps()?;
+            let project_id = find_scope(wraps.read_extensions()).map(|scope| scope.project_id);
+            let context = Audience::new(project_id).build_wrap_context(file_id);
             let from_epochs = wraps.epochs.iter().filter_map(|(epoch_id, wrap)| {
                 let epoch = keys.epochs.get(epoch_id)?;
-                Some((epoch.key.unwrap_key::<FileKey>(file_id.as_bytes(), wrap).ok()?, Some(epoch.source_id)))
+                Some((epoch.key.unwrap_key::<FileKey>(&context, wrap).ok()?, Some(epoch.source_id)))
             });
             let inherited = keys.admissions.iter().flat_map(|admit| select_wraps(&admit.inherited_files, file_id));
             let from_direct_wraps = select_wraps(&wraps.devices, self.device_id)
                 .chain(inherited)
-                .filter_map(|wrap| Some((self.agreement_key.unwrap_key(file_id.as_bytes(), wrap).ok()?, None)));
+                .filter_map(|wrap| Some((self.agreement_key.unwrap_key(&context, wrap).ok()?, None)));
             from_epochs.chain(from_direct_wraps).find(|(file_key, _)| file_key.verify_commitment(file_id).is_ok())
         })
     }

@@ -30,6 +30,8 @@ mod losses;
 mod membership;
 mod payload;
 mod postponed;
+mod project_files;
+mod projects;
 mod query;
 mod ranges;
 mod register;
@@ -46,7 +48,7 @@ mod versions;
 mod withholding;
 
 pub use author::registers::{FIRST_MACHINE_VERSION, RELEASE_LEVEL};
-pub use author::{Author, create_group};
+pub use author::{Author, ProjectCommand, create_group};
 pub use device_info::{DeviceInfo, InboundAccess};
 pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
@@ -64,11 +66,13 @@ pub use payload::{
     Admit, Epoch, FileDescription, FileView, Finalize, Genesis, Holding, Holdings, Invitation, Invite, JoinRequest,
     Manifest, Payload, RemovalTarget, Remove, Retract, Revoke, Role, Withhold, Wraps,
 };
+pub use project_files::{Audience, MAX_PRIVATE_DESCRIPTION_BYTES, MAX_PROJECT_RECORD_BYTES, PrivateDescription};
+pub use projects::{Project, ProjectAction, ProjectChange, Projects};
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
 pub use share_extensions::{ProjectScope, Recipient, ShareExtension, wrap_extensions};
 pub use sites::{MINUTES_PER_DAY, SiteAction, SiteChange, SiteLimit, Sites, WeeklySchedule};
-pub use snapshot::{FileMatch, FileSnapshot, are_names_equivalent};
+pub use snapshot::{FileMatch, FileSnapshot, ProjectFile, are_names_equivalent};
 pub use unconfirmed::{Effect, UnconfirmedEffect};
 pub use usage::{Account, Charge};
 pub use version_link::LINKED_ANCESTOR_COUNT;

@@ -60,6 +60,9 @@ pub const MAX_FINALIZED_IDS: usize = 2048;
 /// Networks in one `Site` entry.
 pub const MAX_SITE_NETWORKS: usize = 256;
 
+/// Members, and likewise cited entries, in one `Project` entry. A longer list is split over several entries.
+pub const MAX_PROJECT_LIST_LENGTH: usize = 2048;
+
 /// Every file has at least this many pinned copies, whatever its entry asks for.
 pub const MIN_COPY_COUNT: u8 = 2;
 /// Bounds the storage that one share can claim from the group.

@@ -8,7 +8,10 @@ use reelswarm_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceInfo, EntryError, EntryId, FileRef, GroupId, MachineId, MemberId, ShareRanges, SiteChange, TokenId};
+use crate::{
+    DeviceInfo, EntryError, EntryId, FileRef, GroupId, MachineId, MemberId, ProjectChange, ShareRanges, SiteChange,
+    TokenId,
+};
 
 const JOIN_REQUEST_CONTEXT: &str = "reelswarm v1 join request";
 
@@ -101,6 +104,7 @@ pub enum Payload {
         version: u64,
         name: String,
     },
+    Project(ProjectChange),
 }
 
 impl Payload {

@@ -2,11 +2,11 @@
 //!
 //! A file belongs to the shard of its reference's first byte, so a change to it costs a pass over 1/256 of the files.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use reelswarm_crypto::{Digest, FileId};
 
-use crate::snapshot::{FileSnapshot, ShardFiles};
+use crate::snapshot::{FileSnapshot, ProjectFile, ShardFiles};
 use crate::{FileRef, FileState, Log};
 
 #[derive(Clone)]
@@ -17,6 +17,7 @@ struct Shard {
     unconfirmed_ids: Vec<FileId>,
     /// For each file with a version link, the reference of its first version and its index in `files`. Sorted.
     links: Vec<(FileRef, usize)>,
+    project_files: Arc<[ProjectFile]>,
 }
 
 #[derive(Clone)]
@@ -65,7 +66,8 @@ impl Log {
     /// Shares the cached shards, so it copies only the IDs of the unconfirmed files.
     pub fn snapshot_files(&self) -> FileSnapshot {
         let shards = (0..=u8::MAX).map(|shard| self.get_shard_files(shard).clone()).collect();
-        FileSnapshot { shards, unconfirmed_ids: self.iter_unconfirmed_files().collect() }
+        let project_shards = (0..=u8::MAX).map(|shard| self.get_shard(shard).project_files.clone()).collect();
+        FileSnapshot { shards, project_shards, unconfirmed_ids: self.iter_unconfirmed_files().collect() }
     }
 
     /// Iterates over the files of any member and state whose links name `first_ref` as their first version.
@@ -111,7 +113,11 @@ impl Log {
                 entries.filter_map(|(index, entry)| Some((entry.read_version_link()?.first_ref, index))),
             );
             links.sort_unstable();
-            Shard { files, listed_count, listed_hash: blake3::hash(&input), unconfirmed_ids, links }
+            let project_files = files.iter().filter_map(|(state, entry)| {
+                Some(ProjectFile { project_id: entry.read_project_id()?, state: *state, entry: entry.clone() })
+            });
+            let project_files = project_files.collect();
+            Shard { files, listed_count, listed_hash: blake3::hash(&input), unconfirmed_ids, links, project_files }
         })
     }
 }

@@ -7,14 +7,22 @@ use reelswarm_crypto::FileId;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::limits::MIN_ID_PREFIX_DIGITS;
-use crate::{FileState, FileView, ResolveError, VerifiedEntry};
+use crate::{FileState, FileView, ProjectId, ResolveError, VerifiedEntry};
 
 /// The state of each file of a shard that has a `Share` or `Offer`, with the one that describes it.
 pub(crate) type ShardFiles = Arc<[(FileState, VerifiedEntry)]>;
 
 pub struct FileSnapshot {
     pub(crate) shards: Vec<ShardFiles>,
+    pub(crate) project_shards: Vec<Arc<[ProjectFile]>>,
     pub(crate) unconfirmed_ids: HashSet<FileId>,
+}
+
+/// A file whose `Share` or `Offer` names a project.
+pub struct ProjectFile {
+    pub project_id: ProjectId,
+    pub state: FileState,
+    pub entry: VerifiedEntry,
 }
 
 /// One result of a search, borrowed from a snapshot.
@@ -32,6 +40,11 @@ impl FileSnapshot {
         files.filter_map(|(state, entry)| Some(FileMatch { state: *state, entry, view: entry.view_file()? }))
     }
 
+    /// The order is unspecified.
+    pub fn iter_project_files(&self) -> impl Iterator<Item = &ProjectFile> {
+        self.project_shards.iter().flat_map(|shard| shard.iter())
+    }
+
     /// As [`Log::is_file_unconfirmed`](crate::Log::is_file_unconfirmed).
     pub fn is_file_unconfirmed(&self, file_id: FileId) -> bool {
         self.unconfirmed_ids.contains(&file_id)
@@ -43,11 +56,16 @@ impl FileSnapshot {
     /// Refuses a `query` that matches an unconfirmed file, also a hidden one: a removed device could otherwise choose
     /// between two files of one name by retracting the other.
     pub fn resolve_file(&self, query: &str) -> Result<FileId, ResolveError> {
+        self.resolve_with_aliases(query, &HashSet::new())
+    }
+
+    /// As [`Self::resolve_file`], where `query` also matches `aliased_ids`, such as the files that have it as a private name.
+    pub fn resolve_with_aliases(&self, query: &str, aliased_ids: &HashSet<FileId>) -> Result<FileId, ResolveError> {
         let files =
             self.iter_file_views(|state| state.is_listed() || state.is_restorable() || state == FileState::Offered);
         let mut files: Vec<_> = files
             .filter(|file| !file.state.is_restorable() || self.is_file_unconfirmed(file.view.file_id))
-            .filter(|file| file.view.matches_selector(query))
+            .filter(|file| file.view.matches_selector(query) || aliased_ids.contains(&file.view.file_id))
             .map(|file| (file.view.file_id, file.state))
             .collect();
         files.sort_unstable();

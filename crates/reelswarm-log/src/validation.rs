@@ -87,6 +87,7 @@ impl Payload {
             | Self::GracePeriod { .. } => Ok(()),
             Self::Site(change) => change.validate(),
             Self::DeviceName { name, .. } => check_label("device name", name),
+            Self::Project(change) => change.validate(),
             Self::Reject { suspension_ids, .. } => {
                 check_length("suspension list", suspension_ids.len(), 0..=MAX_SURVIVORS)
             }

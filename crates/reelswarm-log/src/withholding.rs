@@ -61,7 +61,13 @@ impl Log {
 
     /// Whether `device_id` was left out of the wraps of `file_id`, and a device of the sharer will now pass the key on.
     pub fn is_key_owed(&self, file_id: FileId, device_id: DeviceId) -> bool {
-        let member_ids = self.list_entitled_members(file_id.device(), file_id.share_number());
+        let mut member_ids = self.list_entitled_members(file_id.device(), file_id.share_number());
+        // A `Withhold` covers the later files of its run, whatever their projects.
+        if let Some(scope) =
+            self.files.get_state(file_id, &self.membership).1.and_then(VerifiedEntry::read_project_scope)
+        {
+            member_ids = &member_ids & &self.get_projects().list_entitled_members(&scope);
+        }
         let sharer = self.get_member_id(file_id.device());
         self.may_receive_keys(device_id)
             && self.get_member_id(device_id).is_some_and(|member_id| member_ids.contains(&member_id))

@@ -95,7 +95,9 @@ impl Admin {
         let description = describe_file(1, ShareKind::File);
         (
             file_id,
-            self.author_entries(|author, rng| author.offer_file(file_id, &file_key, description, None, rng).unwrap()),
+            self.author_entries(|author, rng| {
+                author.offer_file(file_id, &file_key, description, None, None, rng).unwrap()
+            }),
         )
     }
 }

@@ -17,6 +17,11 @@ pub enum ReplicaError {
     #[error("this device has no key for file {0}; ask its sharer to run `reelswarm reshare`")]
     NoFileKey(FileId),
     #[error(
+        "this device has no key for file {file_id}, because this member is not in its project {project:?}; an admin \
+         decides that with `reelswarm project add`"
+    )]
+    OutsideProject { file_id: FileId, project: String },
+    #[error(
         "a copy of {} exceeds the quota of {} by {}, even without \
          the cached copies; raise the quota or unseed pinned files",
         format_size(*size_bytes),
@@ -76,8 +81,14 @@ impl ReplicaError {
     pub fn classify(&self) -> ErrorClass {
         match self {
             Self::Author(error) if error.is_permission_error() => ErrorClass::NotPermitted,
-            Self::NoFileKey(_) => ErrorClass::NotPermitted,
-            Self::Author(AuthorError::Invalid(_)) | Self::InvalidCopyCount(_) => ErrorClass::Usage,
+            Self::NoFileKey(_) | Self::OutsideProject { .. } => ErrorClass::NotPermitted,
+            Self::Author(
+                AuthorError::Invalid(_)
+                | AuthorError::AudienceRequired
+                | AuthorError::OtherAudience(_)
+                | AuthorError::DescriptionTooLong { .. },
+            )
+            | Self::InvalidCopyCount(_) => ErrorClass::Usage,
             Self::Author(AuthorError::UnexpectedFileState { .. } | AuthorError::UnconfirmedFile(_))
             | Self::FileNotLive { .. } => ErrorClass::UnknownFile,
             Self::QuotaExceeded { .. }

@@ -10,26 +10,36 @@ use crate::decisions::Validity;
 use crate::file_record::wrap_record;
 use crate::limits::{MAX_DIRECT_WRAPS, MAX_RETRACT_RANGES};
 use crate::payload::{FileDescription, Manifest, Payload, Retract, Wraps};
+use crate::project_files::{MAX_SCOPE_CHANGES, conceal_description, replace_with_placeholder};
 use crate::retractions::Retraction;
 use crate::version_link::VersionLink;
-use crate::{AuthorError, FileState, ShareRange, ShareRanges, VerifiedEntry};
+use crate::{
+    Audience, AuthorError, FileState, Project, ProjectScope, ShareExtension, ShareRange, ShareRanges, VerifiedEntry,
+    wrap_extensions,
+};
 
 impl Author<'_> {
     /// Announces a file before it is sealed, so that fetchers can start. It becomes the next version of `replaced_id`.
+    /// [`Log::select_audience`](crate::Log::select_audience) decides about `audience`.
     pub fn offer_file(
         &self,
         file_id: FileId,
         file_key: &FileKey,
-        description: FileDescription,
+        mut description: FileDescription,
         replaced_id: Option<FileId>,
+        audience: Option<Audience>,
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
         self.require_quota()?;
         // The later files of this run follow this offer, so today's members are entitled to their keys too.
         let range = ShareRange { last: u32::MAX, ..file_id.share_number().into() };
         let link = replaced_id.map(|replaced_id| self.build_version_link(replaced_id)).transpose()?;
-        let extensions = Vec::from_iter(link.map(VersionLink::to_wrap));
-        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, range, &extensions, rng)?;
+        let audience = self.log.select_audience(self.device_id(), audience, replaced_id)?;
+        let sealed =
+            audience.project_id().map(|_| conceal_description(&mut description, file_id, file_key)).transpose()?;
+        let mut extensions = self.wrap_project_extensions(audience, sealed);
+        extensions.extend(link.map(VersionLink::to_wrap));
+        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, audience, range, &extensions, rng)?;
         entries.push(self.sign_payload(&Payload::Offer { file_id, description, wraps })?);
         Ok(entries)
     }
@@ -65,32 +75,41 @@ impl Author<'_> {
         Ok(vec![self.sign_payload(&Payload::Loss { file_id, version: version.saturating_add(1), is_lost })?])
     }
 
-    /// `record` is the metadata of a single file, or empty. The `Share` repeats the version link of the `Offer`.
+    /// `record` is the metadata of a single file, or empty. The `Share` repeats the project, the sealed description
+    /// and the version link of the `Offer`.
     pub fn share_file(
         &self,
         file_id: FileId,
         file_key: &FileKey,
-        description: FileDescription,
+        mut description: FileDescription,
         manifest: Manifest,
         record: &[u8],
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
         let (_, offer) = self.log.files.get_state(file_id, &self.log.membership);
+        let audience = self.log.get_file_audience(file_id);
+        let sealed = offer.and_then(VerifiedEntry::read_sealed_description).map(ShareExtension::SealedDescription);
+        if audience != Audience::Everyone {
+            replace_with_placeholder(&mut description, file_id);
+        }
         let mut extensions = wrap_record(file_key, record);
+        extensions.extend(self.wrap_project_extensions(audience, sealed));
         extensions.extend(offer.and_then(VerifiedEntry::read_version_link).map(VersionLink::to_wrap));
         let (mut entries, wraps) =
-            self.wrap_file_key(file_id, file_key, file_id.share_number().into(), &extensions, rng)?;
+            self.wrap_file_key(file_id, file_key, audience, file_id.share_number().into(), &extensions, rng)?;
         entries.push(self.sign_payload(&Payload::Share { file_id, description, manifest, wraps })?);
         Ok(entries)
     }
 
-    /// Gives the key of a live file of this member to the current devices.
+    /// Gives the key of a live file of this member to the current devices of its audience.
     pub fn grant_file(&self, file_id: FileId, rng: &mut impl CryptoRng) -> AuthorResult {
         self.require_sharer(file_id)?;
         self.require_state(file_id, FileState::Live)?;
         self.require_quota()?;
         let file_key = self.keyring.unwrap_file_key(self.log, file_id).ok_or(AuthorError::NoFileKey(file_id))?;
-        let (mut entries, wraps) = self.wrap_file_key(file_id, &file_key, file_id.share_number().into(), &[], rng)?;
+        let (audience, range) = (self.log.get_file_audience(file_id), file_id.share_number().into());
+        let extensions = self.wrap_project_extensions(audience, None);
+        let (mut entries, wraps) = self.wrap_file_key(file_id, &file_key, audience, range, &extensions, rng)?;
         entries.push(self.sign_grant(file_id, wraps)?);
         Ok(entries)
     }
@@ -186,20 +205,39 @@ impl Author<'_> {
         })
     }
 
+    /// Returns the wraps that name the project of `audience` and its present roster, followed by `sealed_description`.
+    fn wrap_project_extensions(
+        &self,
+        audience: Audience,
+        sealed_description: Option<ShareExtension>,
+    ) -> Vec<(DeviceId, DirectWrap)> {
+        let scope = audience.project_id().map(|project_id| {
+            let project = self.log.get_projects().get_project(project_id);
+            let change_ids =
+                project.into_iter().flat_map(Project::list_latest_updates).take(MAX_SCOPE_CHANGES).collect();
+            ShareExtension::Project(ProjectScope { project_id, change_ids })
+        });
+        wrap_extensions(&Vec::from_iter(scope.into_iter().chain(sealed_description)))
+    }
+
     /// Returns the entries that have to precede the wraps. `range` is what a `Withhold` covers, if one is needed.
     /// `extensions` follow the direct wraps, and carry data instead of a key.
     fn wrap_file_key(
         &self,
         file_id: FileId,
         file_key: &FileKey,
+        audience: Audience,
         range: ShareRange,
         extensions: &[(DeviceId, DirectWrap)],
         rng: &mut impl CryptoRng,
     ) -> Result<(Vec<VerifiedEntry>, Wraps), AuthorError> {
         let mut entries =
             self.record_withheld_keys(&ShareRanges::from_iter([range]), self.log.list_withheld_members())?;
-        let max_direct_wraps = MAX_DIRECT_WRAPS.saturating_sub(extensions.len());
-        let mut wraps = self.wrap_within_limit(file_key, file_id.as_bytes(), max_direct_wraps, &mut entries, rng)?;
+        // A project gets an epoch at once. Its members' new devices inherit that even from an earlier release.
+        let max_direct_wraps =
+            if audience == Audience::Everyone { MAX_DIRECT_WRAPS.saturating_sub(extensions.len()) } else { 0 };
+        let context = audience.build_wrap_context(file_id);
+        let mut wraps = self.wrap_within_limit(file_key, &context, audience, max_direct_wraps, &mut entries, rng)?;
         wraps.devices.extend(extensions);
         Ok((entries, wraps))
     }

@@ -121,9 +121,8 @@ impl<'a> Author<'a> {
             match self.keyring.open_file_entries(&keys, &self.log.list_file_entries(file_id)) {
                 Some((_, Some(source_id))) => _ = needed_ids.insert(source_id),
                 Some((file_key, None)) if admit.inherited_files.len() < MAX_INHERITED_FILES => {
-                    admit
-                        .inherited_files
-                        .push((file_id, wrap_to_device(recipient, file_id.as_bytes(), &file_key, rng)));
+                    let context = self.log.get_file_audience(file_id).build_wrap_context(file_id);
+                    admit.inherited_files.push((file_id, wrap_to_device(recipient, &context, &file_key, rng)));
                 }
                 _ => {}
             }

@@ -7,6 +7,7 @@ mod decisions;
 mod files;
 mod invitations;
 mod membership;
+mod projects;
 pub(crate) mod registers;
 mod removal;
 mod sites;
@@ -17,6 +18,7 @@ mod wraps;
 use reelswarm_crypto::{DeviceId, SigningKey};
 
 pub use self::membership::create_group;
+pub use self::projects::ProjectCommand;
 use crate::limits::AUTHORING_QUOTA_BYTES;
 use crate::payload::Payload;
 use crate::{AuthorError, Device, Keyring, Log, VerifiedEntry, sign_entry};

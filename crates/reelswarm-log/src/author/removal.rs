@@ -250,7 +250,7 @@ impl<'a> Author<'a> {
 }
 
 /// Like `chunks`, but an empty list has one chunk.
-fn split_list<T>(list: &[T], max_length: usize) -> impl Iterator<Item = &[T]> {
+pub(super) fn split_list<T>(list: &[T], max_length: usize) -> impl Iterator<Item = &[T]> {
     list.chunks(max_length).chain(list.is_empty().then_some(list))
 }
 
@@ -272,6 +272,7 @@ fn can_survive(entry: &VerifiedEntry) -> bool {
             | RevokeRetractions
             | Loss
             | Site
+            | Project
             | Unknown
     )
 }

@@ -8,7 +8,10 @@ use reelswarm_crypto::{DeviceId, FileId};
 use super::{Author, AuthorResult};
 use crate::limits::{MAX_DIRECT_WRAPS, MAX_RETRACT_RANGES, MAX_WITHHELD_MEMBERS};
 use crate::payload::{Payload, Withhold};
-use crate::{Device, EntryId, FileState, KeyHolderIndex, Log, MemberId, RemovalTarget, ShareRanges};
+use crate::{
+    Audience, Device, EntryId, EntryKind, FileState, KeyHolderIndex, Log, MemberId, ProjectScope, RemovalTarget,
+    ShareExtension, ShareRanges, wrap_extensions,
+};
 
 /// The members that are owed the key of a file: `member_ids`, and those of the devices that the wraps name.
 #[derive(Default, PartialEq, Eq, Hash)]
@@ -16,13 +19,24 @@ struct Entitlement {
     member_ids: BTreeSet<MemberId>,
     epoch_ids: Vec<EntryId>,
     device_ids: Vec<DeviceId>,
+    /// Of a project file, those of its `Share` and of this device's `Grant`s. Only the members on their rosters are owed the key.
+    scopes: Vec<ProjectScope>,
+    /// This device has wrapped the key of the project file, so it owes it to all of those members.
+    has_own_scope: bool,
 }
 
 impl Entitlement {
     fn list_members(&self, log: &Log) -> BTreeSet<MemberId> {
         let device_ids =
             log.epochs.list_named_devices(&self.epoch_ids).into_iter().chain(self.device_ids.iter().copied());
-        device_ids.filter_map(|device_id| log.get_member_id(device_id)).chain(self.member_ids.iter().copied()).collect()
+        let member_ids =
+            device_ids.filter_map(|device_id| log.get_member_id(device_id)).chain(self.member_ids.iter().copied());
+        if self.scopes.is_empty() {
+            return member_ids.collect();
+        }
+        let roster =
+            BTreeSet::from_iter(self.scopes.iter().flat_map(|scope| log.get_projects().list_entitled_members(scope)));
+        if self.has_own_scope { roster } else { member_ids.filter(|member_id| roster.contains(member_id)).collect() }
     }
 }
 
@@ -69,13 +83,19 @@ impl Author<'_> {
             });
             let file_key = (!device_ids.is_empty()).then(|| self.keyring.unwrap_file_key(log, file_id));
             let Some(file_key) = file_key.flatten() else { continue };
-            if !*has_later_joiners && has_group_epoch {
+            let audience = log.get_file_audience(file_id);
+            if !*has_later_joiners && has_group_epoch && audience == Audience::Everyone {
                 let wraps = self.wrap_for_group(&file_key, file_id.as_bytes(), &mut entries, rng)?;
                 entries.push(self.sign_grant(file_id, wraps)?);
                 continue;
             }
-            for chunk in device_ids.chunks(MAX_DIRECT_WRAPS) {
-                entries.push(self.sign_grant(file_id, self.wrap_key(&file_key, file_id.as_bytes(), &[], chunk, rng))?);
+            // The scope cites no change, because this `Grant` entitles no further member.
+            let build_scope = |project_id| ShareExtension::Project(ProjectScope { project_id, change_ids: Vec::new() });
+            let extensions = wrap_extensions(audience.project_id().map(build_scope).as_slice());
+            for chunk in device_ids.chunks(MAX_DIRECT_WRAPS - extensions.len()) {
+                let mut wraps = self.wrap_key(&file_key, &audience.build_wrap_context(file_id), &[], chunk, rng);
+                wraps.devices.extend(&extensions);
+                entries.push(self.sign_grant(file_id, wraps)?);
             }
         }
         Ok(entries)
@@ -98,6 +118,15 @@ impl Author<'_> {
                 entitlement.device_ids.extend(wraps.devices.iter().map(|(device_id, _)| *device_id));
             }
             if (state == FileState::Live || state.is_restorable()) && entitlement != Entitlement::default() {
+                if log.get_file_audience(file_id) != Audience::Everyone {
+                    for entry in log.files.get_entries(file_id) {
+                        let is_own = entry.author() == self.device_id();
+                        let scope = entry.read_project_scope().filter(|_| is_own || entry.kind() == EntryKind::Share);
+                        entitlement.has_own_scope |=
+                            is_own && scope.as_ref().is_some_and(|scope| !scope.change_ids.is_empty());
+                        entitlement.scopes.extend(scope);
+                    }
+                }
                 entitlements.push((file_id, entitlement));
             }
         }

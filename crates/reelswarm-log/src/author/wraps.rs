@@ -1,4 +1,4 @@
-//! Wraps a key for exactly the current devices, and starts epochs.
+//! Wraps a key for exactly the current devices of an audience, and starts epochs.
 
 use rand::CryptoRng;
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, DirectWrap, EpochKey, WrappableKey};
@@ -8,7 +8,7 @@ use crate::epochs::Cover;
 use crate::keyring::{DerivedKeys, compute_commitment};
 use crate::limits::{MAX_DIRECT_WRAPS, MAX_EPOCH_WRAPS, MAX_REKEY_DIRECT_WRAPS};
 use crate::payload::{Epoch, Payload, Wraps};
-use crate::{AuthorError, EntryId, VerifiedEntry};
+use crate::{Audience, AuthorError, EntryId, VerifiedEntry};
 
 /// Wraps in one `Rekey` of the key tree. A removal replaces one `Rekey` on each level: three for 2,000 devices.
 const KEY_TREE_DEGREE: usize = 16;
@@ -35,7 +35,7 @@ impl Author<'_> {
     pub fn rotate_epoch(&self, rng: &mut impl CryptoRng) -> AuthorResult {
         self.require_current()?;
         let mut entries = Vec::new();
-        self.append_rekeys(&self.keyring.derive_keys(self.log), &mut entries, rng)?;
+        self.append_rekeys(&self.keyring.derive_keys(self.log), Audience::Everyone, &mut entries, rng)?;
         Ok(entries)
     }
 
@@ -48,26 +48,27 @@ impl Author<'_> {
         entries: &mut Vec<VerifiedEntry>,
         rng: &mut impl CryptoRng,
     ) -> Result<Wraps, AuthorError> {
-        self.wrap_within_limit(key, context, MAX_DIRECT_WRAPS, entries, rng)
+        self.wrap_within_limit(key, context, Audience::Everyone, MAX_DIRECT_WRAPS, entries, rng)
     }
 
-    /// As [`Self::wrap_for_group`], with at most `max_direct_wraps` direct wraps.
+    /// As [`Self::wrap_for_group`], for `audience` and with at most `max_direct_wraps` direct wraps.
     pub(super) fn wrap_within_limit(
         &self,
         key: &impl WrappableKey,
         context: &[u8],
+        audience: Audience,
         max_direct_wraps: usize,
         entries: &mut Vec<VerifiedEntry>,
         rng: &mut impl CryptoRng,
     ) -> Result<Wraps, AuthorError> {
         self.require_current()?;
         let mut keys = self.keyring.derive_keys(self.log);
-        let cover = keys.get_cover(self.log, self.device_id());
+        let cover = keys.get_cover(self.log, audience, self.device_id());
         if cover.epochs.len() <= MAX_EPOCH_WRAPS && cover.uncovered_devices.len() <= max_direct_wraps {
             return Ok(self.wrap_key(key, context, &list_parents(&keys, &cover), &cover.uncovered_devices, rng));
         }
-        let group_epoch = self.append_rekeys(&keys, entries, rng)?;
-        Ok(self.wrap_key(key, context, &[group_epoch], &[], rng))
+        let epoch = self.append_rekeys(&keys, audience, entries, rng)?;
+        Ok(self.wrap_key(key, context, &[epoch], &[], rng))
     }
 
     /// Appends a tree of `Rekey`s over the reusable epochs and the uncovered devices, and returns its root. A later
@@ -75,6 +76,7 @@ impl Author<'_> {
     fn append_rekeys(
         &self,
         keys: &DerivedKeys,
+        audience: Audience,
         entries: &mut Vec<VerifiedEntry>,
         rng: &mut impl CryptoRng,
     ) -> Result<ParentEpoch, AuthorError> {
@@ -88,7 +90,7 @@ impl Author<'_> {
             let device_count = device_ids.len() + parents.iter().map(|parent| parent.device_count).sum::<usize>();
             Ok::<_, AuthorError>(ParentEpoch { epoch_id, key, device_count })
         };
-        let cover = keys.compute_cover(self.log, self.device_id(), MIN_SUBGROUP_GAIN);
+        let cover = keys.compute_cover(self.log, audience, self.device_id(), MIN_SUBGROUP_GAIN);
         let (mut parents, mut device_ids) = (list_parents(keys, &cover), cover.uncovered_devices);
         if device_ids.len() > MIN_SUBGROUP_GAIN && parents.len() + device_ids.len() > KEY_TREE_DEGREE {
             // The author joins each subgroup, because it can reuse only the epochs whose keys it can derive.

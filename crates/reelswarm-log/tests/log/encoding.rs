@@ -245,6 +245,13 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
             })),
         }),
         Payload::DeviceName { version: 1, name: "suite-3".into() },
+        Payload::Project(ProjectChange::Create { name: "alpha".into() }),
+        Payload::Project(ProjectChange::Update {
+            project_id: ProjectId::from_bytes([14; 32]),
+            parent_ids: vec![removal_id],
+            action: ProjectAction::AddMembers(vec![MemberId::from_founder(device_id)]),
+        }),
+        Payload::Project(ProjectChange::Require { is_required: true, replaced_ids: vec![removal_id] }),
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

@@ -12,6 +12,8 @@ mod keys;
 mod membership;
 mod naive_fold;
 mod owed_keys;
+mod project_properties;
+mod projects;
 mod removal;
 mod sites;
 mod support;

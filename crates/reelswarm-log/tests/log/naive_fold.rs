@@ -2,7 +2,7 @@
 //!
 //! It assumes that no device is admitted twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 use reelswarm_log::*;
@@ -26,7 +26,7 @@ enum Validity {
     Valid,
 }
 
-pub fn compute_expected_index(group: &Group, entries: &[VerifiedEntry]) -> Index {
+fn build_fold(group: &Group, entries: &[VerifiedEntry]) -> NaiveFold {
     let decode_entry = |entry: &VerifiedEntry| (entry.id(), entry.author(), entry.decode_payload().unwrap());
     let entries = entries.iter().map(decode_entry).collect();
     let mut fold = NaiveFold { root_id: group.root_key.device_id(), entries, preserved_entries: Vec::new() };
@@ -34,6 +34,21 @@ pub fn compute_expected_index(group: &Group, entries: &[VerifiedEntry]) -> Index
         let Payload::Preserve(encoding) = payload else { return None };
         fold.get_identity(*author).map(|_| decode_entry(&verify_entry(encoding, group.group_id).unwrap()))
     }));
+    fold
+}
+
+/// Returns the roster of `project_id` as it is if only valid removals count. No other member may ever get a key that
+/// was wrapped in the view of `entries`.
+pub fn list_validly_added_members(
+    group: &Group,
+    entries: &[VerifiedEntry],
+    project_id: ProjectId,
+) -> BTreeSet<MemberId> {
+    build_fold(group, entries).compute_roster(project_id, Validity::Valid)
+}
+
+pub fn compute_expected_index(group: &Group, entries: &[VerifiedEntry]) -> Index {
+    let fold = build_fold(group, entries);
     let mut devices = BTreeMap::new();
     for device_id in group.nodes.iter().map(|node| node.device_id).filter(|device_id| fold.is_current(*device_id)) {
         let (member_id, name, role) = fold.get_identity(device_id).unwrap();
@@ -42,7 +57,8 @@ pub fn compute_expected_index(group: &Group, entries: &[VerifiedEntry]) -> Index
     let device_ids: Vec<DeviceId> = devices.keys().copied().collect();
     let files = group.file_keys.keys().map(|&file_id| (file_id, fold.compute_row(file_id, &device_ids))).collect();
     let restricted_devices = device_ids.into_iter().filter(|&device_id| fold.is_restricted(device_id)).collect();
-    Index { devices, restricted_devices, files }
+    let rosters = fold.list_projects().into_iter().map(|id| (id, fold.compute_roster(id, Validity::Void))).collect();
+    Index { devices, restricted_devices, files, rosters }
 }
 
 fn is_covered(retract: &Retract, number: ShareNumber) -> bool {
@@ -305,6 +321,45 @@ impl NaiveFold {
         } else {
             Validity::Unconfirmed
         }
+    }
+
+    /// Returns the updates of `project_id` by admin devices that have at least `min_validity`.
+    fn list_updates(
+        &self,
+        project_id: ProjectId,
+        min_validity: Validity,
+    ) -> Vec<(EntryId, &[EntryId], &ProjectAction)> {
+        Vec::from_iter(self.entries.iter().filter_map(|(entry_id, author, payload)| {
+            let Payload::Project(ProjectChange::Update { project_id: id, parent_ids, action }) = payload else {
+                return None;
+            };
+            (*id == project_id && self.is_admin(*author) && self.get_validity(*entry_id, *author) >= min_validity)
+                .then_some((*entry_id, &parent_ids[..], action))
+        }))
+    }
+
+    fn list_projects(&self) -> Vec<ProjectId> {
+        Vec::from_iter(self.entries.iter().filter_map(|(entry_id, author, payload)| {
+            let project_id = ProjectId::from_bytes(*entry_id.as_bytes());
+            (matches!(payload, Payload::Project(ProjectChange::Create { .. }))
+                && self.is_admin(*author)
+                && (self.is_valid(*entry_id, *author) || !self.list_updates(project_id, Validity::Valid).is_empty()))
+            .then_some(project_id)
+        }))
+    }
+
+    /// Counts the removals that have at least `min_validity`.
+    fn compute_roster(&self, project_id: ProjectId, min_validity: Validity) -> BTreeSet<MemberId> {
+        let mut citations = BTreeMap::<MemberId, Vec<EntryId>>::new();
+        for (_, parent_ids, action) in self.list_updates(project_id, Validity::Valid) {
+            let ProjectAction::AddMembers(member_ids) = action else { continue };
+            member_ids.iter().for_each(|member_id| citations.entry(*member_id).or_default().extend(parent_ids));
+        }
+        for (entry_id, _, action) in self.list_updates(project_id, min_validity) {
+            let ProjectAction::RemoveMembers(member_ids) = action else { continue };
+            citations.retain(|member_id, cited_ids| !member_ids.contains(member_id) || cited_ids.contains(&entry_id));
+        }
+        citations.into_keys().collect()
     }
 
     fn get_device_info(&self, device_id: DeviceId) -> Option<DeviceInfo> {

@@ -195,7 +195,7 @@ impl Group {
     pub fn offer_version(&mut self, index: usize, replaced_id: Option<FileId>) -> Result<FileId, AuthorError> {
         let (file_id, file_key) = self.allocate_file(index);
         self.publish(index, |author, rng| {
-            author.offer_file(file_id, &file_key, describe_file("cut.mov"), replaced_id, rng)
+            author.offer_file(file_id, &file_key, describe_file("cut.mov"), replaced_id, None, rng)
         })?;
         Ok(file_id)
     }
@@ -214,6 +214,31 @@ impl Group {
         self.publish(index, |author, rng| {
             author.share_file(file_id, &file_key, describe_file(name), manifest, &[], rng)
         })
+    }
+
+    pub fn create_project(&mut self, admin: usize, name: &str) -> Result<ProjectId, AuthorError> {
+        let entries =
+            self.publish(admin, |author, _| author.change_projects(ProjectCommand::Create { name: name.into() }))?;
+        Ok(ProjectId::from_bytes(*entries[0].id().as_bytes()))
+    }
+
+    pub fn add_to_project(&mut self, admin: usize, project_id: ProjectId, indexes: &[usize]) -> AuthorResult {
+        let action = ProjectAction::AddMembers(indexes.iter().map(|&index| self.get_member_id(index)).collect());
+        self.publish(admin, |author, _| author.change_projects(ProjectCommand::Update { project_id, action }))
+    }
+
+    pub fn remove_from_project(&mut self, admin: usize, project_id: ProjectId, indexes: &[usize]) -> AuthorResult {
+        let action = ProjectAction::RemoveMembers(indexes.iter().map(|&index| self.get_member_id(index)).collect());
+        self.publish(admin, |author, _| author.change_projects(ProjectCommand::Update { project_id, action }))
+    }
+
+    /// Offers and shares a file with the name `cut.mov`.
+    pub fn share_in_project(&mut self, index: usize, project_id: ProjectId) -> Result<FileId, AuthorError> {
+        let ((file_id, file_key), audience) = (self.allocate_file(index), Some(Audience::Project(project_id)));
+        self.publish(index, |author, rng| {
+            author.offer_file(file_id, &file_key, describe_file("cut.mov"), None, audience, rng)
+        })?;
+        self.share_content(index, file_id, "cut.mov", 0).map(|_| file_id)
     }
 
     pub fn retract_file(&mut self, index: usize, file_id: FileId) -> AuthorResult {
@@ -281,7 +306,9 @@ impl Group {
             (file_id, FileRow { state, share_id, grant_ids, holders: log.list_holders(file_id) })
         });
         let restricted_devices = log.iter_current_device_ids().filter(|&id| log.is_restricted(id)).collect();
-        Index { devices: devices.collect(), restricted_devices, files: files.collect() }
+        let rosters =
+            log.get_projects().iter_projects().map(|(project_id, project)| (project_id, project.roster.clone()));
+        Index { devices: devices.collect(), restricted_devices, files: files.collect(), rosters: rosters.collect() }
     }
 }
 
@@ -290,6 +317,7 @@ pub struct Index {
     pub devices: BTreeMap<DeviceId, (MemberId, String, Role, Option<DeviceInfo>)>,
     pub restricted_devices: BTreeSet<DeviceId>,
     pub files: BTreeMap<FileId, FileRow>,
+    pub rosters: BTreeMap<ProjectId, BTreeSet<MemberId>>,
 }
 
 #[derive(Debug, PartialEq)]

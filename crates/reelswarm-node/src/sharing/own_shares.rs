@@ -97,7 +97,7 @@ impl Shares {
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
         let name = description.name.clone();
-        match self.replica.run_command(Command::BeginShare { description, replaced_id }).await? {
+        match self.replica.run_command(Command::BeginShare { description, replaced_id, audience: None }).await? {
             CommandOutput::ShareBegun { file_id, file_key } => {
                 self.state.monitor.add_share(file_id, name);
                 Ok((file_id, file_key))

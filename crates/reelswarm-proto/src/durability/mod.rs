@@ -22,6 +22,7 @@ mod detector;
 mod forgotten_pins;
 mod holder;
 mod inputs;
+mod key_receipts;
 mod message;
 mod persistence;
 mod planner;

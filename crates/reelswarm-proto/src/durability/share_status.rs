@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::FileState;
+use reelswarm_log::{Audience, FileState};
 
 use super::collection::Collection;
 use super::records::{RecordKey, ShareRecord};
@@ -66,9 +66,13 @@ impl Durability {
         if shortfall.lacks_key_receipt && !tally.entry_members.is_empty() {
             let has_local_key = collection.round.list_latest_claims().iter().any(|(_, claim)| claim.has_key);
             let exception = if has_local_key { ", except on this machine" } else { "" };
-            causes.push(format!(
-                "no other device that answers has the file key{exception} (run `reelswarm reshare` if they joined later)"
-            ));
+            let advice = match context.log.get_file_audience(collection.file_id) {
+                Audience::Everyone => "run `reelswarm reshare` if they joined later",
+                Audience::Project(_) => {
+                    "start or upgrade a device of its project on another machine, or have one added and run `reelswarm reshare`"
+                }
+            };
+            causes.push(format!("no other device that answers has the file key{exception} ({advice})"));
         }
         causes
     }

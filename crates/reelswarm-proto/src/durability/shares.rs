@@ -230,6 +230,9 @@ impl Durability {
                 self.timers.schedule_timer(file_id, time);
             }
         }
+        if shortfall.lacks_key_receipt {
+            collection.query_key_holders(context);
+        }
         let mut holders = tally.pinning_devices;
         holders.extend(is_own_pin_expected.then_some(self.device_id));
         let demand = Demand {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
 use reelswarm_log::{
-    DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role, TokenId,
-    UnconfirmedEffect, VerifiedEntry,
+    Audience, DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role,
+    TokenId, UnconfirmedEffect, VerifiedEntry,
 };
 
 use super::{
@@ -32,6 +32,8 @@ pub enum Command {
         description: FileDescription,
         /// The file whose next version this share is.
         replaced_id: Option<FileId>,
+        /// `None` if the user has named none. A new version inherits it.
+        audience: Option<Audience>,
     },
     /// Publishes the share and pins the local copy, which must be committed.
     FinishShare {
@@ -106,6 +108,7 @@ pub enum Command {
         root_key: Option<Arc<SigningKey>>,
     },
     ChangeSite(reelswarm_log::SiteChange),
+    ChangeProjects(reelswarm_log::ProjectCommand),
     /// Publishes that this device has removed that generation of a watch.
     RemoveWatch {
         rule_id: String,

@@ -3,7 +3,9 @@
 //! Each write carries at most one command, so every command is checked against a log that has its predecessors.
 
 use reelswarm_crypto::{FileId, FileKey, MAX_FILE_BYTES, SigningKey};
-use reelswarm_log::{Author, AuthorError, FileDescription, FileState, Manifest, RemovalTarget, VerifiedEntry};
+use reelswarm_log::{
+    Audience, Author, AuthorError, FileDescription, FileState, Manifest, RemovalTarget, VerifiedEntry,
+};
 
 use super::{
     Action, Command, CommandId, CommandOutput, MAX_COPY_COUNT, MIN_COPY_COUNT, Replica, ReplicaError, SpacePurpose,
@@ -88,7 +90,9 @@ impl Replica {
     pub(super) fn execute_command(&mut self, command: Command) -> CommandResult {
         let (author, log) = (self.core.get_author(), &self.core.log);
         let entries = match command {
-            Command::BeginShare { description, replaced_id } => return self.begin_share(description, replaced_id),
+            Command::BeginShare { description, replaced_id, audience } => {
+                return self.begin_share(description, replaced_id, audience);
+            }
             Command::FinishShare { file_id, manifest_root, sealed_digest, record } => {
                 self.finish_share(file_id, Manifest { root: manifest_root, sealed_digest }, &record)?
             }
@@ -146,6 +150,7 @@ impl Replica {
                 attach_root_key(author, root_key.as_deref()).restore_share(file_id)?
             }
             Command::ChangeSite(change) => author.change_site(change)?,
+            Command::ChangeProjects(command) => author.change_projects(command)?,
             Command::RemoveWatch { rule_id, generation } => author.remove_watch(&rule_id, generation)?,
             Command::SetDeviceInfo(info) => {
                 self.registers.set_device_info(info.clone());
@@ -212,7 +217,12 @@ impl Replica {
         is_sharer.then_some(()).ok_or(AuthorError::NotSharer(file_id).into())
     }
 
-    fn begin_share(&mut self, description: FileDescription, replaced_id: Option<FileId>) -> CommandResult {
+    fn begin_share(
+        &mut self,
+        description: FileDescription,
+        replaced_id: Option<FileId>,
+        audience: Option<Audience>,
+    ) -> CommandResult {
         if !(MIN_COPY_COUNT..=MAX_COPY_COUNT).contains(&description.copy_count) {
             return Err(ReplicaError::InvalidCopyCount(description.copy_count));
         }
@@ -221,7 +231,8 @@ impl Replica {
         }
         let file_key = FileKey::generate(&mut self.rng);
         let file_id = file_key.compute_file_id(self.next_share_number);
-        let entries = self.core.get_author().offer_file(file_id, &file_key, description, replaced_id, &mut self.rng)?;
+        let entries =
+            self.core.get_author().offer_file(file_id, &file_key, description, replaced_id, audience, &mut self.rng)?;
         self.next_share_number.counter += 1;
         Ok((CommandOutput::ShareBegun { file_id, file_key }, entries))
     }

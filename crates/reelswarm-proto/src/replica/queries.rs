@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{Author, FileRef, Log, VerifiedEntry, VersionError};
+use reelswarm_log::{
+    Author, FileRef, FileState, Log, PrivateDescription, VerifiedEntry, VersionError, are_names_equivalent,
+};
 
 use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
 use crate::sync::{SyncState, Synchronizer};
@@ -65,7 +67,16 @@ impl Replica {
     }
 
     pub fn unwrap_file_key(&self, file_id: FileId) -> Result<FileKey, ReplicaError> {
-        self.core.keyring.unwrap_file_key(&self.core.log, file_id).ok_or(ReplicaError::NoFileKey(file_id))
+        let log = &self.core.log;
+        self.core.keyring.unwrap_file_key(log, file_id).ok_or_else(|| {
+            let audience = log.get_file_audience(file_id);
+            match audience.project_id().and_then(|project_id| log.get_projects().get_project(project_id)) {
+                Some(project) if !log.is_in_audience(audience, self.core.device_id) => {
+                    ReplicaError::OutsideProject { file_id, project: project.name.clone() }
+                }
+                _ => ReplicaError::NoFileKey(file_id),
+            }
+        })
     }
 
     /// Whether `file_id` is listed, or this device has its key, only through an unconfirmed entry. Only a request that
@@ -80,8 +91,29 @@ impl Replica {
     /// republished yet.
     pub fn has_compacted_share(&self, selector: &str) -> bool {
         self.maintenance.compacted_entries.iter_entries().any(|entry| {
-            entry.view_file().is_some_and(|file| file.matches_selector(selector))
-                && self.core.log.is_wrongly_compacted(entry)
+            let has_private_name = || {
+                self.open_description(entry, &[]).is_some_and(|private| are_names_equivalent(&private.name, selector))
+            };
+            self.core.log.is_wrongly_compacted(entry)
+                && (entry.view_file().is_some_and(|file| file.matches_selector(selector)) || has_private_name())
+        })
+    }
+
+    /// Decrypts the name and tags in the `Offer` or `Share` of a project file, which the log may have dropped. The key may
+    /// come from any retained entry of that file, or from `kept_entries`.
+    pub fn open_description(
+        &self,
+        entry: &VerifiedEntry,
+        kept_entries: &[VerifiedEntry],
+    ) -> Option<PrivateDescription> {
+        let (log, file_id) = (&self.core.log, entry.file_id()?);
+        self.core.keyring.open_description(log, entry, || {
+            let mut entries = [std::slice::from_ref(entry), &log.list_file_entries(file_id), kept_entries].concat();
+            if log.get_file_state(file_id) == FileState::Retracted {
+                let compacted_entries = self.maintenance.compacted_entries.iter_entries();
+                entries.extend(compacted_entries.filter(|other| other.file_id() == Some(file_id)).cloned());
+            }
+            entries
         })
     }
 

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{
-    EntryKind, FileState, Invitation, LogChange, MemberId, Payload, ShareRange, ShareRanges, VerifiedEntry,
+    Audience, EntryKind, FileState, Invitation, LogChange, MemberId, Payload, ShareRange, ShareRanges, VerifiedEntry,
 };
 use serde::de::DeserializeOwned;
 
@@ -121,6 +121,8 @@ impl WithheldKeys {
         let mut needs_review = change.is_validity_changed;
         for entry in &change.added {
             match (entry.kind(), entry.file_id()) {
+                // An addition can end a removal that was not valid.
+                (EntryKind::Project, _) => needs_review = true,
                 (EntryKind::Withhold, _) => needs_review |= entry.author() == core.device_id,
                 (EntryKind::Grant, Some(file_id)) if self.missed_members.contains_key(&file_id) => {
                     // A grant with only direct wraps is for entitled devices, and omits the other members.
@@ -134,7 +136,8 @@ impl WithheldKeys {
                     let is_sibling = matches!(admit.request.invitation, Invitation::Device { .. });
                     needs_review |= is_sibling;
                     let member_id = MemberId::from_founder(admit.request.device_id);
-                    for &file_id in self.offline_files.iter().filter(|_| !is_sibling) {
+                    let is_group_file = |id: &&FileId| core.log.get_file_audience(**id) == Audience::Everyone;
+                    for &file_id in self.offline_files.iter().filter(|_| !is_sibling).filter(is_group_file) {
                         self.missed_members.entry(file_id).or_default().insert(member_id);
                     }
                 }

@@ -107,6 +107,7 @@ impl From<EntryKind> for EntryClass {
             | EntryKind::Unwatch
             | EntryKind::Site
             | EntryKind::DeviceName
+            | EntryKind::Project
             | EntryKind::Withhold => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::GracePeriod | EntryKind::Unknown => EntryClass::Background,
         }

@@ -278,7 +278,11 @@ impl Cluster {
     pub fn begin_share(&mut self, index: usize, size_bytes: u64, copy_count: u8) -> FileId {
         let output = self.run_command(
             index,
-            Command::BeginShare { description: describe_file(size_bytes, copy_count), replaced_id: None },
+            Command::BeginShare {
+                description: describe_file(size_bytes, copy_count),
+                replaced_id: None,
+                audience: None,
+            },
         );
         let Ok(CommandOutput::ShareBegun { file_id, .. }) = output else { panic!("unexpected output {output:?}") };
         let copy = StoredCopy { size_bytes, completed_bytes: size_bytes, is_committed: true, is_corrupt: false };

@@ -99,8 +99,10 @@ fn different_floods_to_each_device_stay_within_the_quota_with_equal_entries() {
     assert_eq!(get_used_bytes(&cluster, 0), final_bytes);
     assert_eq!(cluster.get_replica(0).log().list_members_at_quota().len(), 1);
 
-    let result = cluster
-        .run_command(sibling, Command::BeginShare { description: describe_file(FILE_BYTES, 2), replaced_id: None });
+    let result = cluster.run_command(
+        sibling,
+        Command::BeginShare { description: describe_file(FILE_BYTES, 2), replaced_id: None, audience: None },
+    );
     assert!(matches!(result, Err(ReplicaError::Author(AuthorError::QuotaExceeded { .. }))), "{result:?}");
     cluster.remove_device(FLOODER);
     cluster.wait_until(have_equal_entries);

@@ -62,8 +62,10 @@ fn requested_copies_are_spread_over_sites() {
     assert_eq!(durability.copies.iter().map(|copy| copy.site.as_str()).collect::<String>(), "abc");
     assert!(durability.pinned_copy_count >= durability.required_copy_count);
     for copy_count in [0, 1, 17] {
-        let result = cluster
-            .run_command(0, Command::BeginShare { description: describe_file(1, copy_count), replaced_id: None });
+        let result = cluster.run_command(
+            0,
+            Command::BeginShare { description: describe_file(1, copy_count), replaced_id: None, audience: None },
+        );
         assert_eq!(result.unwrap_err(), ReplicaError::InvalidCopyCount(copy_count));
     }
 }

@@ -10,7 +10,11 @@ use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT, describe_file};
 use crate::node::StoredCopy;
 
 fn share_version(cluster: &mut Cluster, index: usize, replaced_id: FileId) -> FileId {
-    let command = Command::BeginShare { description: describe_file(FILE_BYTES, 2), replaced_id: Some(replaced_id) };
+    let command = Command::BeginShare {
+        description: describe_file(FILE_BYTES, 2),
+        replaced_id: Some(replaced_id),
+        audience: None,
+    };
     let output = cluster.run_command(index, command);
     let Ok(CommandOutput::ShareBegun { file_id, .. }) = output else { panic!("unexpected output {output:?}") };
     let copy =

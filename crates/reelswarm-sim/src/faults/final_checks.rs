@@ -47,6 +47,7 @@ impl World {
         }
         let complete_log = Log::load(self.group_id, self.oracle.history.values().cloned());
         self.check_order_independence(&complete_log)?;
+        self.check_project_files(&complete_log)?;
         self.check_key_access(&complete_log)
     }
 

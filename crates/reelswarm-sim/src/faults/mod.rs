@@ -7,6 +7,7 @@ mod final_checks;
 mod forgery;
 mod injection;
 mod oracle;
+mod projects;
 mod transfer;
 mod versions;
 mod workload;
@@ -68,6 +69,7 @@ mod tests {
         for name in [
             "check.Saved",
             "check.Receipt",
+            "check.ProjectOutsider",
             "check.PinReleased",
             "completed.ShareVersion",
             "fault.Crash",

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_log::{
-    EntryId, EntryKind, FileDescription, FileState, Holding, Log, Manifest, MemberId, Payload, RemovalTarget,
+    Audience, EntryId, EntryKind, FileDescription, FileState, Holding, Log, Manifest, MemberId, Payload, RemovalTarget,
     VerifiedEntry,
 };
 use reelswarm_proto::durability::{DurabilityMessage, Operation};
 use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
 use reelswarm_proto::sync::SyncState;
 
+use super::projects::{RequestedMembers, has_removed_admin};
 use super::versions::{VersionPaths, derive_lost_files};
 use super::workload::Continuation;
 use super::world::{FOUNDER_INDEX, World};
@@ -23,7 +24,10 @@ const RECEIPT_LIFETIME: Duration = Duration::from_secs(15);
 
 pub(super) struct FileRecord {
     pub sharer: MemberId,
+    pub audience: Audience,
+    /// As every device lists it.
     pub description: FileDescription,
+    pub private_name: Option<String>,
     pub manifest: Manifest,
     pub is_saved: bool,
     /// A device of the sharer has issued a retraction, successfully or not.
@@ -52,6 +56,8 @@ pub(super) struct FileRecord {
     pub key_recipients: BTreeSet<DeviceId>,
     /// The members that had a device without the right to keys when the sharer wrapped the key.
     withheld_members: BTreeSet<MemberId>,
+    /// The members that a removal kept off the project's roster then.
+    excluded_members: BTreeSet<MemberId>,
     /// The devices that were current in the sharer's view for the whole of `FinishShare`.
     pub required_readers: BTreeSet<DeviceId>,
     /// The IDs of the processes that have seen a retraction.
@@ -60,13 +66,20 @@ pub(super) struct FileRecord {
 
 impl FileRecord {
     pub fn new(
+        file_id: FileId,
         sharer: MemberId,
-        description: FileDescription,
+        audience: Audience,
+        mut description: FileDescription,
         manifest: Manifest,
         key_recipients: BTreeSet<DeviceId>,
     ) -> Self {
+        let placeholder = format!("project-file-{}", &file_id.to_string()[..12]);
+        let private_name = audience.project_id().map(|_| std::mem::replace(&mut description.name, placeholder));
         Self {
             sharer,
+            audience,
+            private_name,
+            excluded_members: BTreeSet::new(),
             description,
             manifest,
             is_saved: false,
@@ -171,6 +184,7 @@ pub(super) struct Oracle {
     pub published_entries: BTreeSet<EntryId>,
     /// The member and the inviter of each device whose admission a user has requested.
     pub inviters: BTreeMap<DeviceId, (MemberId, DeviceId)>,
+    pub requested_members: RequestedMembers,
     /// The removals that admins have requested.
     pub removal_targets: BTreeSet<RemovalTarget>,
     /// The index digest of each entry set that some replica has had.
@@ -263,37 +277,50 @@ impl World {
         let process = self.machines[machine_index].get_process();
         let log = process.replica.log();
         let own_id = process.replica.device_id();
-        let iter_recipients = || log.iter_current_device_ids().filter(|&id| id == own_id || log.may_receive_keys(id));
-        let iter_withheld_members = || {
+        let iter_recipients = |audience| {
+            let is_recipient = move |id| log.may_receive_keys(id) && log.is_in_audience(audience, id);
+            log.iter_current_device_ids().filter(move |&id| id == own_id || is_recipient(id))
+        };
+        let record_omissions = |file: &mut FileRecord| {
             let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
-            device_ids.filter(|&id| !log.may_receive_keys(id)).filter_map(|id| log.get_member_id(id))
+            let device_ids =
+                device_ids.filter(|&id| !log.may_receive_keys(id) && log.is_in_audience(file.audience, id));
+            file.withheld_members.extend(Vec::from_iter(device_ids.filter_map(|id| log.get_member_id(id))));
+            if let Some(project) = file.audience.project_id().and_then(|id| log.get_projects().get_project(id)) {
+                file.excluded_members.extend(&project.added_ids - &project.roster);
+                // The log may lack the admission of a member that is on the roster.
+                file.withheld_members.extend(&project.roster - &log.list_audience_members(file.audience));
+            }
         };
         // A device of the sharer passes a withheld key on once it sees the reinstatement.
         let own_member_id = log.get_member_id(own_id);
         for file in self.oracle.files.values_mut().filter(|file| Some(file.sharer) == own_member_id) {
-            for &member_id in &file.withheld_members {
-                file.key_recipients.extend(iter_recipients().filter(|&id| log.get_member_id(id) == Some(member_id)));
+            let excluded_members = file.excluded_members.iter().filter(|_| has_removed_admin(log));
+            for &member_id in file.withheld_members.iter().chain(excluded_members) {
+                file.key_recipients
+                    .extend(iter_recipients(file.audience).filter(|&id| log.get_member_id(id) == Some(member_id)));
             }
         }
         for continuation in process.commands.values_mut() {
-            let recipients = match continuation {
-                Continuation::BeginShare { key_recipients, .. } => key_recipients,
+            let (audience, recipients) = match continuation {
+                Continuation::BeginShare { audience, key_recipients, .. } => (*audience, key_recipients),
                 Continuation::FinishShare(file_id) => {
                     let file = self.oracle.get_file(*file_id);
-                    file.required_readers.retain(|&device_id| log.may_receive_keys(device_id));
-                    file.withheld_members.extend(iter_withheld_members());
-                    &mut file.key_recipients
+                    file.required_readers
+                        .retain(|&id| log.may_receive_keys(id) && log.is_in_audience(file.audience, id));
+                    record_omissions(file);
+                    (file.audience, &mut file.key_recipients)
                 }
                 Continuation::Reshare(file_id)
                     if log.get_member_id(process.replica.device_id()) == Some(self.oracle.files[file_id].sharer) =>
                 {
                     let file = self.oracle.get_file(*file_id);
-                    file.withheld_members.extend(iter_withheld_members());
-                    &mut file.key_recipients
+                    record_omissions(file);
+                    (file.audience, &mut file.key_recipients)
                 }
                 _ => continue,
             };
-            recipients.extend(iter_recipients());
+            recipients.extend(iter_recipients(audience));
         }
     }
 

@@ -401,7 +401,10 @@ impl World {
         }
         let Manifest { root: manifest_root, sealed_digest } = file.manifest;
         let log = machine.get_replica().log();
-        file.required_readers = log.iter_current_device_ids().filter(|&id| log.may_receive_keys(id)).collect();
+        file.required_readers = log
+            .iter_current_device_ids()
+            .filter(|&id| log.may_receive_keys(id) && log.is_in_audience(file.audience, id))
+            .collect();
         self.get_job(machine_index, key).is_waiting = true;
         let command = Command::FinishShare { file_id, manifest_root, sealed_digest, record: Vec::new() };
         self.submit_command(machine_index, command, Continuation::FinishShare(file_id));

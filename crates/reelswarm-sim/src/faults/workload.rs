@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use reelswarm_crypto::{DeviceId, Digest, FileId, MIN_PIECE_BYTES, ShareKind};
-use reelswarm_log::{FileDescription, FileState, Invitation, Manifest, RemovalTarget, Role, VersionError};
+use reelswarm_log::{Audience, FileDescription, FileState, Invitation, Manifest, RemovalTarget, Role, VersionError};
 use reelswarm_proto::replica::{Command, CommandOutput, ReplicaError};
 use reelswarm_proto::sync::SyncState;
 use reelswarm_proto::transfer::TransferKind;
@@ -25,6 +25,8 @@ const MAX_PIECE_COUNT: u64 = 6;
 pub(super) enum Operation {
     Share,
     ShareVersion,
+    ShareInProject,
+    ChangeRoster,
     Fetch,
     FetchLatest,
     DeleteOutput,
@@ -42,9 +44,11 @@ pub(super) enum Operation {
     ReviewRemovals,
 }
 
-pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
+pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 18] = [
     (Operation::Share, 6),
     (Operation::ShareVersion, 5),
+    (Operation::ShareInProject, 5),
+    (Operation::ChangeRoster, 4),
     (Operation::Fetch, 4),
     (Operation::FetchLatest, 2),
     (Operation::DeleteOutput, 2),
@@ -69,6 +73,7 @@ pub(super) enum Continuation {
     BeginShare {
         description: FileDescription,
         replaced_id: Option<FileId>,
+        audience: Audience,
         key_recipients: BTreeSet<DeviceId>,
     },
     ReserveSpace(JobKey),
@@ -96,7 +101,12 @@ impl World {
         self.trace_event(machine_index, format_args!("runs {operation:?}, file {file_id:?}"));
         self.count_event(format!("command.{operation:?}"));
         match (operation, file_id) {
-            (Operation::Share, _) => self.begin_share(machine_index, None),
+            (Operation::Share, _) => self.begin_share(machine_index, None, None),
+            (Operation::ShareInProject, _) => {
+                let audience = self.choose_audience(machine_index);
+                self.begin_share(machine_index, None, audience);
+            }
+            (Operation::ChangeRoster, _) => self.change_roster(machine_index),
             (Operation::CollectGarbage, _) => self.submit_simple_command(machine_index, Command::CollectGarbage),
             (Operation::Drain, _) => {
                 let is_draining = self.rng.random_bool(0.4);
@@ -107,7 +117,7 @@ impl World {
             (Operation::Remove, _) => self.remove_random_target(machine_index),
             (Operation::ReviewRemovals, _) => self.review_removals(machine_index),
             (_, None) => {}
-            (Operation::ShareVersion, Some(_)) => self.begin_share(machine_index, file_id),
+            (Operation::ShareVersion, Some(_)) => self.begin_share(machine_index, file_id, None),
             (Operation::FetchLatest, Some(file_id)) => self.fetch_latest(machine_index, file_id),
             (Operation::Fetch, Some(file_id)) => self.start_job(machine_index, (file_id, TransferKind::Output)),
             (Operation::DeleteOutput, Some(file_id)) => self.delete_output(machine_index, file_id),
@@ -147,7 +157,7 @@ impl World {
         }
     }
 
-    fn begin_share(&mut self, machine_index: usize, replaced_id: Option<FileId>) {
+    fn begin_share(&mut self, machine_index: usize, replaced_id: Option<FileId>, requested: Option<Audience>) {
         if self.oracle.files.len() >= MAX_FILE_COUNT {
             return;
         }
@@ -160,9 +170,19 @@ impl World {
             // Wall clocks are off by decades in both directions.
             shared_at_unix_seconds: self.rng.random::<u32>().into(),
         };
-        let continuation =
-            Continuation::BeginShare { description: description.clone(), replaced_id, key_recipients: BTreeSet::new() };
-        self.submit_command(machine_index, Command::BeginShare { description, replaced_id }, continuation);
+        let inherited = replaced_id.map(|file_id| self.oracle.files[&file_id].audience);
+        let audience = requested.or(inherited).unwrap_or(Audience::Everyone);
+        let continuation = Continuation::BeginShare {
+            description: description.clone(),
+            replaced_id,
+            audience,
+            key_recipients: BTreeSet::new(),
+        };
+        self.submit_command(
+            machine_index,
+            Command::BeginShare { description, replaced_id, audience: requested },
+            continuation,
+        );
     }
 
     pub fn admit_member(&mut self, inviter_index: usize) {
@@ -239,12 +259,13 @@ impl World {
         let get_stored_state = |file_id| machine.disk.load_log(self.group_id).get_file_state(file_id);
         match (continuation, result) {
             (
-                Continuation::BeginShare { description, replaced_id, key_recipients },
+                Continuation::BeginShare { description, replaced_id, audience, key_recipients },
                 Ok(CommandOutput::ShareBegun { file_id, file_key }),
             ) => {
                 let root = Digest::from_bytes(self.rng.random());
                 let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
-                let file = FileRecord::new(machine.device.member_id, description, manifest, key_recipients);
+                let file =
+                    FileRecord::new(file_id, machine.device.member_id, audience, description, manifest, key_recipients);
                 require!(self.oracle.files.insert(file_id, file).is_none(), "I8: file ID {file_id} is used twice");
                 if let Some(replaced_id) = replaced_id {
                     let is_sharer = self.oracle.files[&replaced_id].sharer == machine.device.member_id;

@@ -33,6 +33,7 @@ impl World {
             self.drain_actions(FOUNDER_INDEX)?;
             self.advance_clock(Duration::from_millis(300))?;
         }
+        self.create_projects()?;
         self.run_fault_phase()?;
         self.heal_faults()?;
         let result = self.check_final_state();

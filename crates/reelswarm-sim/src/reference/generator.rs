@@ -232,7 +232,7 @@ impl<'a> Generator<'a> {
         match unsigned_share.take_if(|_| !self.should_defer_signing) {
             Some(share) => {
                 self.publish(sharer_index, |author, rng| {
-                    author.offer_file(file_id, &share.0, share.1.clone(), None, rng)
+                    author.offer_file(file_id, &share.0, share.1.clone(), None, None, rng)
                 });
                 self.sign_share(sharer_index, file_id, *share);
             }

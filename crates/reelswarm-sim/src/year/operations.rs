@@ -173,7 +173,7 @@ impl World {
         };
         self.submit_command(
             machine_index,
-            Command::BeginShare { description: description.clone(), replaced_id: None },
+            Command::BeginShare { description: description.clone(), replaced_id: None, audience: None },
             Continuation::BeginShare(description),
         );
     }
