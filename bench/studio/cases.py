@@ -40,6 +40,10 @@ def build_sites(scale: StudioScale, rng: Random, node_count: int = 12, fetcher_c
     return create_crowd(scale.create_sites(3, node_count, 2), fetcher_count, scale, rng)
 
 
+def build_small_sites(scale: StudioScale, rng: Random) -> Studio:
+    return create_crowd(scale.create_sites(6, 6, 4), 30, scale, rng)
+
+
 def build_switches(
     scale: StudioScale,
     rng: Random,
@@ -329,6 +333,7 @@ CASES: dict[str, Case] = {
     "flat-small": Case(build_small_site, StudioScale(200, 500)),
     "flat-shallow": Case(partial(build_small_site, port_buffer_ms=2), StudioScale(200, 500)),
     "flat-sites": Case(build_sites),
+    "flat-small-sites": Case(build_small_sites, StudioScale(60, 150)),
     "flat-idle": Case(partial(build_sites, node_count=40, fetcher_count=48)),
     "switches": Case(build_switches),
     "switches-deep": Case(partial(build_switches, buffer_ms=0)),

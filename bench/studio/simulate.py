@@ -5,12 +5,14 @@ import dataclasses
 import fnmatch
 import json
 import math
+import os
 import subprocess
 import sys
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from random import Random
 
 from bench.bounds import compute_bounds
 from bench.report import Result, format_json, has_failure
@@ -18,6 +20,7 @@ from bench.studio.description import Studio
 from bench.studio.routes import Hop, Routes
 from bench.studio.score import ShareOutcome, format_score, list_fetches, score_outcomes
 from bench.studio.selection import STUDIO_NAMES, add_studio_options, build_studio
+from bench.studio.viewers import add_viewer_options, format_viewings, score_viewings, select_viewers
 
 TIMEOUT_RATIO = 15
 # A machine with 10 Gbit/s seals at twice its link's rate.
@@ -25,6 +28,8 @@ SEAL_MS_PER_MB = 0.4
 # Fractions of the cut's size. They give 2.4 and 12 GB for 60 GB.
 DIRTY_FRACTION = 0.04
 PAGE_CACHE_FRACTION = 0.2
+# Huge pages save a quarter of the time of a large studio, whose events visit gigabytes in random order.
+MALLOC_OPTIONS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 
 
 def add_simulator_options(parser: argparse.ArgumentParser) -> None:
@@ -46,6 +51,7 @@ def create_parser() -> argparse.ArgumentParser:
     add_simulator_options(parser)
     parser.add_argument("studios", nargs="+", help=f"names or glob patterns of: {', '.join(STUDIO_NAMES)}")
     add_studio_options(parser)
+    add_viewer_options(parser)
     parser.add_argument("--real-scale", action="store_true", help="use the rates and sizes of `bench.studio.run`")
     parser.add_argument("--jobs", type=int, default=4, help="simulator processes at a time")
     parser.add_argument("--json", action="store_true", help="print JSON lines")
@@ -70,9 +76,15 @@ def build_plan(studio: Studio, seed: int, timeout_s: float) -> Result:
     }
 
 
-def run_plan(arguments: argparse.Namespace, plan: Result, environment: dict[str, float]) -> Result:
+def run_plan(
+    arguments: argparse.Namespace, plan: Result, environment: dict[str, float], report_path: Path | None = None
+) -> Result:
+    """While the simulator runs, `report_path` has its report so far."""
     plan |= {"uses_threads": arguments.threads, "environment": environment | arguments.environment}
-    return dict(json.loads(subprocess.check_output([arguments.simulator], input=json.dumps(plan), text=True)))
+    command = [arguments.simulator, *([report_path] if report_path else [])]
+    return dict(
+        json.loads(subprocess.check_output(command, input=json.dumps(plan), text=True, env=os.environ | MALLOC_OPTIONS))
+    )
 
 
 def read_outcome(routes: Routes, report: Result) -> ShareOutcome:
@@ -86,6 +98,7 @@ def read_outcome(routes: Routes, report: Result) -> ShareOutcome:
 
 def simulate_studio(arguments: argparse.Namespace, name: str, seed: int) -> Result:
     studio, start_s = build_studio(arguments, name, seed, is_simulated=not arguments.real_scale), time.monotonic()
+    viewings = select_viewers(studio, arguments, Random(f"{seed} viewers"))
     timeout_s = max(
         share.arrivals_s[node] + TIMEOUT_RATIO * bound_s
         for share, bounds_s in zip(studio.shares, compute_bounds(studio), strict=True)
@@ -93,14 +106,20 @@ def simulate_studio(arguments: argparse.Namespace, name: str, seed: int) -> Resu
         if studio.is_awaited(node)
     )
     size_mb, plan = studio.shares[0].size_bytes / 1e6, build_plan(studio, seed, timeout_s)
+    plan["shares"][0]["viewings"] = viewings
     memory = {"max_dirty_mb": DIRTY_FRACTION * size_mb, "page_cache_mb": PAGE_CACHE_FRACTION * size_mb}
-    report, routes = run_plan(arguments, plan, {"seal_ms_per_mb": SEAL_MS_PER_MB} | memory), Routes(studio)
-    outcomes = [read_outcome(routes, share) for share in report["shares"]]
+    report_path = None
     if arguments.details:
         arguments.details.mkdir(parents=True, exist_ok=True)
+        report_path = arguments.details / f"{name}-{seed}-report.json"
+    report = run_plan(arguments, plan, {"seal_ms_per_mb": SEAL_MS_PER_MB} | memory, report_path)
+    routes = Routes(studio)
+    outcomes = [read_outcome(routes, share) for share in report["shares"]]
+    if arguments.details:
         for kind, value in {"plan": plan, "report": report, "fetches": list_fetches(studio, outcomes)}.items():
             (arguments.details / f"{name}-{seed}-{kind}.json").write_text(json.dumps(value))
-    return {"studio": name, "seed": seed, "run_s": time.monotonic() - start_s} | score_outcomes(studio, outcomes)
+    result = {"studio": name, "seed": seed, "run_s": time.monotonic() - start_s} | score_outcomes(studio, outcomes)
+    return result | ({"viewers": score_viewings([*report["shares"][0]["viewings"].values()])} if viewings else {})
 
 
 def main() -> int:
@@ -111,6 +130,7 @@ def main() -> int:
     with ThreadPoolExecutor(arguments.jobs) as pool:
         for result in pool.map(lambda run: simulate_studio(arguments, *run), runs):
             line = f"{result['studio']} {result['seed']} [{result['run_s']:.0f}s] {format_score(result)}"
+            line += f" | {format_viewings(result['viewers'])}" if "viewers" in result else ""
             print(format_json(result) if arguments.json else line, flush=True)
             has_failed |= has_failure(result)
     return int(has_failed)

@@ -2,26 +2,28 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reelswarm_proto::link::FRAME_HEADER_BYTES;
-use reelswarm_proto::swarm::{MAX_IDLE_TIME, PieceHeader, Role, Swarm, SwarmAction, TICK_INTERVAL, TrafficClass};
+use reelswarm_proto::swarm::{
+    MAX_IDLE_TIME, PieceHeader, PriorityRanges, Role, Swarm, SwarmAction, SwarmMessage, TICK_INTERVAL, TrafficClass,
+};
 
 use crate::disk::Disk;
 use crate::group::{Directory, Group, to_device_id, to_node};
 use crate::network::{Frame, Network, NodeState, PeerEvent};
-use crate::plan::{Environment, Plan, RateLimits};
+use crate::plan::{Environment, Plan, RateLimits, Viewing};
 use crate::report::{FetchReport, PROGRESS_STEP_COUNT, RelayReport, Report};
 use crate::schedule::Schedule;
 use crate::to_duration;
+use crate::viewer::Viewer;
 
 const SIGNATURE_BYTES: usize = 64;
 /// The daemon seals one piece on each core at a time.
-const SEAL_WORKER_COUNT: u32 = 4;
+const SEAL_WORKER_COUNT: usize = 4;
 /// The job queue runs this many fetches at a time, if their holders differ. Replica fetches are not jobs.
 const MAX_ACTIVE_JOB_COUNT: usize = 8;
 /// A probed device that completes the file before the replica pins it after this time.
@@ -32,7 +34,10 @@ pub enum DaemonEvent {
     SetState(NodeState),
     Share { file_index: usize },
     Fetch { file_index: usize, class: TrafficClass },
-    Sealed { file_index: usize, indexes: Range<u32> },
+    Play { file_index: usize, viewing: Viewing },
+    Buffered { index: u32 },
+    Played { file_index: usize },
+    Sealed { file_index: usize, indexes: Vec<u32> },
     Stored { file_index: usize, index: u32 },
     Relayed { file_index: usize, index: u32, relay_number: usize },
     Loaded { file_index: usize, peer: usize, header: Box<PieceHeader> },
@@ -65,6 +70,9 @@ struct LocalCopy {
     last_piece_time: Duration,
     /// By piece, when the sharer first sent it. Empty on other nodes.
     first_send_times_s: Vec<Option<f64>>,
+    /// The sharer has sealed every earlier piece. It seals those of `seal_priorities` first.
+    seal_index: u32,
+    seal_priorities: PriorityRanges,
     report: FetchReport,
 }
 
@@ -79,6 +87,8 @@ pub struct Daemon {
     swarm: Swarm<Directory>,
     /// By file index.
     copies: BTreeMap<usize, LocalCopy>,
+    /// With the index of its file.
+    viewer: Option<(usize, Viewer)>,
     disk: Option<Disk>,
     /// The configured limits. The network enforces them.
     rate_limits: RateLimits,
@@ -100,6 +110,7 @@ impl Daemon {
             node,
             swarm,
             copies: BTreeMap::new(),
+            viewer: None,
             disk: plan.disks.get(&node).map(|rates| Disk::new(*rates, &plan.environment)),
             rate_limits: plan.rate_limits.get(&node).copied().unwrap_or_default(),
             rng: StdRng::from_rng(rng),
@@ -117,7 +128,7 @@ impl Daemon {
                 let copy = self.create_copy(file_index, context);
                 copy.first_send_times_s = vec![None; copy.is_stored.len()];
                 self.open_copy(file_index, context);
-                self.seal_pieces(file_index, 0, context);
+                self.seal_pieces(file_index, &[], context);
             }
             DaemonEvent::Fetch { file_index, class } => {
                 let copy = self.create_copy(file_index, context);
@@ -127,13 +138,21 @@ impl Daemon {
                     self.select_fetches(context);
                 }
             }
+            DaemonEvent::Play { file_index, viewing } => {
+                let viewer = Viewer::start(&context.group.files[file_index], viewing, &mut self.swarm, context.now);
+                self.viewer = Some((file_index, viewer));
+            }
+            DaemonEvent::Buffered { index } => {
+                self.viewer.iter_mut().for_each(|(_, viewer)| viewer.store_piece(index, &mut self.swarm, context.now))
+            }
+            DaemonEvent::Played { file_index } => {
+                self.swarm.remove_file(context.group.files[file_index].file_id, context.now)
+            }
             DaemonEvent::Sealed { file_index, indexes } => {
-                self.seal_pieces(file_index, indexes.end, context);
-                self.handle_stored_pieces(file_index, indexes, context);
+                self.seal_pieces(file_index, &indexes, context);
+                self.handle_stored_pieces(file_index, &indexes, context);
             }
-            DaemonEvent::Stored { file_index, index } => {
-                self.handle_stored_pieces(file_index, index..index + 1, context)
-            }
+            DaemonEvent::Stored { file_index, index } => self.handle_stored_pieces(file_index, &[index], context),
             DaemonEvent::Relayed { file_index, index, relay_number } if relay_number == self.relay_number => {
                 self.relay_report.downloaded_count += 1;
                 self.swarm.handle_stored_pieces(context.group.files[file_index].swarm_id, [index], context.now);
@@ -151,7 +170,14 @@ impl Daemon {
         let (device, now) = (to_device_id(peer), context.now);
         match event {
             PeerEvent::Disconnected => self.swarm.handle_disconnect(device, now),
-            PeerEvent::Message(message) => self.swarm.handle_message(device, *message, now),
+            PeerEvent::Message(message) => {
+                if let SwarmMessage::Prioritize(swarm_id, indexes) = &*message
+                    && let Some(copy) = self.copies.get_mut(&context.group.get_file_index(*swarm_id))
+                {
+                    copy.seal_priorities.insert_range(indexes.clone());
+                }
+                self.swarm.handle_message(device, *message, now)
+            }
             PeerEvent::Piece(header) => self.handle_piece(peer, &header, context),
             PeerEvent::PieceSent(swarm_id, index) => {
                 if let Some(copy) = self.copies.get_mut(&context.group.get_file_index(swarm_id)) {
@@ -160,7 +186,7 @@ impl Daemon {
                     if let Some(time_s) = copy.first_send_times_s.get_mut(index as usize) {
                         time_s.get_or_insert(context.now_s);
                     }
-                } else {
+                } else if self.viewer.is_none() {
                     self.relay_report.uploaded_count += 1;
                 }
                 self.swarm.handle_piece_sent(swarm_id, device, index, now);
@@ -172,6 +198,9 @@ impl Daemon {
     pub fn add_to_report(&self, group: &Group, is_killed: bool, report: &mut Report) {
         report.message_count += self.message_count;
         report.relays.extend((self.relay_report != RelayReport::default()).then_some((self.node, self.relay_report)));
+        if let Some((file_index, viewer)) = &self.viewer {
+            report.shares[*file_index].viewings.insert(self.node, viewer.report);
+        }
         for (&file_index, copy) in &self.copies {
             let share = &mut report.shares[file_index];
             if group.files[file_index].sharer == self.node {
@@ -243,6 +272,17 @@ impl Daemon {
         if !self.swarm.is_idle() && context.network.get_node_state(self.node) == NodeState::Awake {
             self.close_copies(|copy| copy.fetch_class.is_none() && now > copy.last_piece_time + MAX_IDLE_TIME, context);
             self.swarm.handle_tick(now);
+            if let Some((file_index, viewer)) = &mut self.viewer {
+                viewer.read_pieces(&mut self.swarm, now);
+                if viewer.report.is_finished {
+                    context.schedule.push(now, (self.node, DaemonEvent::Played { file_index: *file_index }));
+                }
+            }
+            for (file_index, copy) in &mut self.copies {
+                if let Some(bottleneck) = self.swarm.get_bottleneck(context.group.files[*file_index].swarm_id) {
+                    *copy.report.bottlenecks_s.entry(bottleneck).or_default() += TICK_INTERVAL.as_secs_f64();
+                }
+            }
             let mean_pause_s = context.environment.pause_ms / 1e3;
             if self.rng.random::<f64>() * mean_pause_s
                 < context.environment.pause_fraction * TICK_INTERVAL.as_secs_f64()
@@ -253,9 +293,22 @@ impl Daemon {
         }
     }
 
-    fn seal_pieces(&mut self, file_index: usize, start_index: u32, context: &mut Context<'_>) {
-        let layout = context.group.files[file_index].layout;
-        let indexes = start_index..layout.piece_count().min(start_index + SEAL_WORKER_COUNT);
+    /// `sealed_indexes` are about to be stored.
+    fn seal_pieces(&mut self, file_index: usize, sealed_indexes: &[u32], context: &mut Context<'_>) {
+        let (layout, copy, mut indexes) =
+            (context.group.files[file_index].layout, self.get_copy(file_index), Vec::new());
+        while indexes.len() < SEAL_WORKER_COUNT && copy.seal_index < layout.piece_count() {
+            let is_pending = |index: u32| {
+                copy.is_stored.get(index as usize) == Some(&false)
+                    && !sealed_indexes.contains(&index)
+                    && !indexes.contains(&index)
+            };
+            let index = copy.seal_priorities.find_piece(is_pending, |_| true).unwrap_or(copy.seal_index);
+            copy.seal_index += u32::from(index == copy.seal_index);
+            if is_pending(index) {
+                indexes.push(index);
+            }
+        }
         let byte_count = indexes.len() * layout.piece_bytes();
         let mut end_s = context.now_s + byte_count as f64 * context.environment.seal_ms_per_mb / 1e9;
         if let Some(disk) = &mut self.disk {
@@ -277,6 +330,10 @@ impl Daemon {
             let event = DaemonEvent::Relayed { file_index, index, relay_number: self.relay_number };
             return self.schedule_event(end_s, event, context);
         }
+        if is_needed && self.viewer.as_ref().is_some_and(|viewer| viewer.0 == file_index) {
+            let end_s = context.now_s + sample_exponential(mean_delay_s, &mut self.rng);
+            return self.schedule_event(end_s, DaemonEvent::Buffered { index }, context);
+        }
         let Some(copy) = self.copies.get_mut(&file_index) else { return };
         copy.report.imported_count += u32::from(context.group.node_sites[peer] != context.group.node_sites[self.node]);
         if !is_needed {
@@ -293,11 +350,11 @@ impl Daemon {
         self.schedule_event(end_s, DaemonEvent::Stored { file_index, index }, context);
     }
 
-    fn handle_stored_pieces(&mut self, file_index: usize, indexes: Range<u32>, context: &mut Context<'_>) {
-        self.swarm.handle_stored_pieces(context.group.files[file_index].swarm_id, indexes.clone(), context.now);
+    fn handle_stored_pieces(&mut self, file_index: usize, indexes: &[u32], context: &mut Context<'_>) {
+        self.swarm.handle_stored_pieces(context.group.files[file_index].swarm_id, indexes.iter().copied(), context.now);
         let copy = self.get_copy(file_index);
         copy.last_piece_time = context.now;
-        for index in indexes {
+        for &index in indexes {
             copy.stored_count += usize::from(!std::mem::replace(&mut copy.is_stored[index as usize], true));
         }
         copy.report.progress_s.resize(copy.stored_count * PROGRESS_STEP_COUNT / copy.is_stored.len(), context.now_s);

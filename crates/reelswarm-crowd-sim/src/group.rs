@@ -90,6 +90,7 @@ impl Group {
     /// that it cannot dial and those that would delay the end of the simulation.
     fn sample_candidates(&self, plan: &Plan, sharer: usize, rng: &mut StdRng) -> Vec<usize> {
         let mut excluded_nodes = BTreeSet::from_iter(plan.iterate_faulty_nodes().chain([sharer]));
+        excluded_nodes.extend(plan.shares.iter().flat_map(|share| share.viewings.keys()));
         excluded_nodes.extend(plan.firewalled_nodes.union(&plan.unawaited_nodes));
         let mut nodes = Vec::from_iter((0..self.node_sites.len()).filter(|node| !excluded_nodes.contains(node)));
         let mut candidates = Vec::from_iter(nodes.sample(rng, RANDOM_CANDIDATE_COUNT).copied());

@@ -80,6 +80,17 @@ pub struct Share {
     pub replica: Option<usize>,
     /// By fetcher.
     pub arrivals_s: BTreeMap<usize, f64>,
+    /// By node. A viewer neither shares nor fetches the file, and plays no other.
+    #[serde(default)]
+    pub viewings: BTreeMap<usize, Viewing>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Viewing {
+    pub start_s: f64,
+    pub mbit_s: f64,
+    /// The start and the end of the part that it plays, as fractions of the file.
+    pub fractions: [f64; 2],
 }
 
 /// The properties of the machines and their network. The defaults are those of the testbed on one host.
@@ -179,6 +190,12 @@ impl Plan {
         for share in &self.shares {
             let is_fetcher = share.arrivals_s.contains_key(&share.sharer) || share.replica == Some(share.sharer);
             ensure!(!is_fetcher, "node {} fetches its own share", share.sharer);
+            for (node, Viewing { fractions: [start, end], .. }) in &share.viewings {
+                let has_copy =
+                    share.arrivals_s.contains_key(node) || [Some(share.sharer), share.replica].contains(&Some(*node));
+                ensure!(*node < node_count && !has_copy, "viewer {node} is no node without a copy");
+                ensure!(start < end && *end <= 1.0, "viewer {node} plays from {start} to {end} of the file");
+            }
         }
         let nodes =
             self.shares.iter().flat_map(|share| share.arrivals_s.keys().chain([&share.sharer]).chain(&share.replica));

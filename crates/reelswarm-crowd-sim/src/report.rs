@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use reelswarm_proto::swarm::Bottleneck;
 use serde::Serialize;
 
 use crate::group::Group;
@@ -18,6 +19,17 @@ pub struct FetchReport {
     pub imported_count: u32,
     pub duplicate_count: u32,
     pub uploaded_count: u32,
+    /// How long each bottleneck limited the fetch, as the swarm would name it to its user.
+    pub bottlenecks_s: BTreeMap<Bottleneck, f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct ViewingReport {
+    /// From the start of the viewing.
+    pub first_picture_s: Option<f64>,
+    /// The longest delay of a piece, relative to the first picture.
+    pub stall_s: f64,
+    pub is_finished: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -25,6 +37,7 @@ pub struct ShareReport {
     pub piece_count: u32,
     /// By node, with the replica and without killed nodes.
     pub fetches: BTreeMap<usize, FetchReport>,
+    pub viewings: BTreeMap<usize, ViewingReport>,
     pub replica: Option<usize>,
     pub saved_s: Option<f64>,
     /// When the sharer had written every piece to a socket once.
@@ -53,6 +66,7 @@ pub struct LinkReport {
 
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Report {
+    pub end_s: f64,
     pub shares: Vec<ShareReport>,
     /// The uplink and the downlink of each node, and of each site.
     pub node_links: Vec<[LinkReport; 2]>,

@@ -58,6 +58,11 @@ impl SiteSimulation {
             if share.sharer == node {
                 push_event(share.start_s, DaemonEvent::Share { file_index });
             }
+            if let Some(&viewing) = share.viewings.get(&node) {
+                let delay_s = plan.environment.max_start_delay_ms / 1e3 * rng.random::<f64>();
+                push_event(viewing.start_s + delay_s, DaemonEvent::Play { file_index, viewing });
+                self.unfinished_fetches.insert((node, file_index));
+            }
             let job =
                 share.arrivals_s.get(&node).map(|time_s| (*time_s, TrafficClass::Fetch { priority: share.priority }));
             let replica_fetch = (file.replica == Some(node)).then_some((share.start_s, TrafficClass::Replica));
@@ -111,6 +116,7 @@ impl SiteSimulation {
                         self.unfinished_fetches.remove(&(node, file_index));
                         self.unpublished_holders.push((node, file_index));
                     }
+                    DaemonEvent::Played { file_index } => _ = self.unfinished_fetches.remove(&(node, file_index)),
                     _ => {}
                 }
                 self.daemons[node - self.first_node].handle_event(event, context);

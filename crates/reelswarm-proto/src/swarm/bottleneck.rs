@@ -13,7 +13,7 @@ const MIN_SENDER_COUNT: usize = 2;
 /// A download gets less than this part of the downlink's bytes only beside another transfer.
 const MIN_UNSHARED_FRACTION: f64 = 0.85;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
     /// Received pieces wait to be stored. The swarm reports `Disk`, which the driver may replace by `Cpu`.

@@ -1,5 +1,6 @@
 //! The receiving half of an exchange: how each offer is answered, and when a claim is made again elsewhere.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
@@ -159,8 +160,8 @@ impl Exchange {
                 && self.peers.iter().any(|peer| is_closer(&peer)),
             // Readers that all claimed their read-ahead in order would have nothing to give each other.
             max_deadline: if self.is_partial() && sender.is_mesh() { now } else { Duration::MAX },
-            excluded_sets: self.peers.iter().filter(is_closer).map(|peer| &peer.pieces).collect(),
-            rarity_sets: self.peers.iter().filter(is_competitor).map(|peer| &peer.pieces).collect(),
+            excluded_sets: LazyCell::new(|| self.peers.iter().filter(is_closer).map(|peer| &peer.pieces).collect()),
+            rarity_sets: LazyCell::new(|| self.peers.iter().filter(is_competitor).map(|peer| &peer.pieces).collect()),
         };
         match self.picker.select_piece(&candidates, context.rng) {
             None => Answer::NothingNeeded,

@@ -1,8 +1,8 @@
 //! What this device has measured about the path to one peer, for all files together.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use reelswarm_crypto::DeviceId;
 
 use super::delay::{DelayMeter, Timestamp};
@@ -15,8 +15,9 @@ const MAX_ROUND_TRIP_SECONDS: f64 = 0.3;
 const CREDIT_GAIN: f64 = 1.3;
 const CREDIT_ROUND_TRIPS: f64 = 2.0;
 
+/// It is never iterated, so its random order cannot reach a simulation.
 #[derive(Default)]
-pub struct PeerLinks(BTreeMap<DeviceId, PeerLink>);
+pub struct PeerLinks(HashMap<DeviceId, PeerLink>);
 
 impl PeerLinks {
     pub fn get_link(&mut self, peer: DeviceId) -> &mut PeerLink {

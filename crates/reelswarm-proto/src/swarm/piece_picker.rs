@@ -1,5 +1,6 @@
 //! Tracks which pieces a download still needs, and chooses the one to claim from a peer.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -23,8 +24,8 @@ pub struct PieceRequest {
     pub deadline: Option<Duration>,
 }
 
-/// The pieces that one offer allows.
-pub struct Candidates<'a> {
+/// The pieces that one offer allows. Most offers are declined before the lists of other peers are needed.
+pub struct Candidates<'a, E, R> {
     pub sender_pieces: &'a PieceSet,
     pub stripes: Stripes,
     pub suggested_index: Option<u32>,
@@ -33,9 +34,9 @@ pub struct Candidates<'a> {
     /// A later deadline is ignored.
     pub max_deadline: Duration,
     /// Pieces in any of these sets are available from a closer peer.
-    pub excluded_sets: Vec<&'a PieceSet>,
+    pub excluded_sets: LazyCell<Vec<&'a PieceSet>, E>,
     /// A piece is rare if few of these sets have it.
-    pub rarity_sets: Vec<&'a PieceSet>,
+    pub rarity_sets: LazyCell<Vec<&'a PieceSet>, R>,
 }
 
 pub struct PiecePicker {
@@ -145,7 +146,11 @@ impl PiecePicker {
     }
 
     /// Prefers a piece with a deadline, then the suggested piece, then the rarest.
-    pub fn select_piece(&self, candidates: &Candidates<'_>, rng: &mut StdRng) -> Option<u32> {
+    pub fn select_piece<'a>(
+        &self,
+        candidates: &Candidates<'a, impl FnOnce() -> Vec<&'a PieceSet>, impl FnOnce() -> Vec<&'a PieceSet>>,
+        rng: &mut StdRng,
+    ) -> Option<u32> {
         let Candidates {
             sender_pieces,
             stripes,
@@ -173,10 +178,13 @@ impl PiecePicker {
             });
         let suggested_index = suggested_index.filter(is_candidate);
         suggested_index.filter(|_| *prefers_suggestion).or(urgent_index).or(suggested_index).or_else(|| {
-            let mut words =
-                word_indexes.map(|word_index| (word_index, get_word(word_index))).filter(|(_, word)| *word != 0);
+            let mut words = word_indexes
+                .map(|word_index| (word_index, get_word(word_index)))
+                .filter(|(_, word)| *word != 0)
+                .peekable();
+            let (word_index, word) = *words.peek()?;
             if rarity_sets.is_empty() {
-                return words.next().map(|(word_index, word)| word_index as u32 * 64 + word.trailing_zeros());
+                return Some(word_index as u32 * 64 + word.trailing_zeros());
             }
             let end_word_count = END_WORD_COUNT * STRIPE_COUNT / stripes.0.count_ones().max(1) as usize;
             select_rarest(words, end_word_count, rarity_sets, rng)

@@ -13,7 +13,7 @@ pub use self::availability::{
     FileProgress, MISSING_SHARE_TIMEOUT, Unavailability, check_availability, find_file_progress,
 };
 pub use self::file_uses::{ExchangeChange, FileUse, FileUses, Phase};
-pub use self::read_windows::{ReadWindows, ReaderId};
+pub use self::read_windows::{MAX_READER_BYTES, ReadWindows, ReaderId};
 use crate::replica::{Event, Replica, SpacePurpose};
 
 /// A copy that loses pieces this many times during one transfer is on a failing disk.

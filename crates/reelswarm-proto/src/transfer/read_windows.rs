@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use crate::swarm::PieceRequest;
 
+/// The memory of the pieces that are kept only for readers, in all files together.
+pub const MAX_READER_BYTES: usize = 64 << 20;
 /// A request costs a pass over the file's pieces and a message to each peer, so a window moves in this many steps.
 const STEPS_PER_WINDOW: usize = 4;
 /// The first step of every reader precedes the remainder of any window.

@@ -4,14 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reelswarm_proto::swarm::{Swarm, SwarmId};
+use reelswarm_proto::transfer::MAX_READER_BYTES;
 
 use crate::transfer::Phase;
 use crate::transfer::directory::LogDirectory;
 use crate::transfer::open_file::OpenFile;
 use crate::transfer::piece_cache::CacheCapacity;
-
-/// The memory of the pieces that are kept only for readers, in all files together.
-const MAX_READER_BYTES: usize = 64 << 20;
 
 /// Divides `MAX_READER_BYTES` among the files that have readers. Returns those whose requests have changed.
 pub fn resize_windows(files: &mut BTreeMap<SwarmId, OpenFile>) -> Vec<SwarmId> {
