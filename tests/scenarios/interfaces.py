@@ -46,6 +46,14 @@ def list_listening_ips(node):
     return {line.split()[3].rsplit(":", 1)[0] for line in output.splitlines()}
 
 
-def read_received_bytes(node, name):
+def read_counters(node, name):
     output = subprocess.check_output(["nsenter", "--net=" + node.ns, "ip", "-j", "-s", "link", "show", "dev", name])
-    return json.loads(output)[0]["stats64"]["rx"]["bytes"]
+    return json.loads(output)[0]["stats64"]
+
+
+def read_received_bytes(node, name):
+    return read_counters(node, name)["rx"]["bytes"]
+
+
+def read_sent_bytes(node, name):
+    return read_counters(node, name)["tx"]["bytes"]

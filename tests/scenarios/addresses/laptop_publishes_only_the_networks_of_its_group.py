@@ -30,6 +30,9 @@ DOCK, WIFI, HOTEL, VPN = "10.77.3", "10.77.30", "192.168.5", "10.8.0"
 def add_container_bridge(node):
     run_ip(node, "link add docker0 type veth peer name c0", "addr add 10.0.0.1/24 dev docker0")
     run_ip(node, "link set docker0 up", "link set c0 up")
+    # An address that two interfaces have must be bound only once.
+    if node.name == "ben":
+        run_ip(node, f"addr add {node.ip}/32 dev lo")
 
 
 def run_scenario(world):

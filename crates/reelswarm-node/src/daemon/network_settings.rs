@@ -54,6 +54,7 @@ impl NetworkSettings {
     }
 
     pub async fn follow_changes(mut self, mut reload_signal: Signal) {
+        let mut logged_error = None;
         loop {
             tokio::select! {
                 _ = reload_signal.recv() => match self.reload_config().await {
@@ -64,9 +65,12 @@ impl NetworkSettings {
                 () = sleep(ADDRESS_POLL_INTERVAL) => {}
             }
             let config = self.config.borrow().clone();
-            if let Err(error) = async { self.apply_plan(self.plan_addresses(config).await?).await }.await {
-                tracing::debug!(%error, "cannot follow a change of address");
+            let result = async { self.apply_plan(self.plan_addresses(config).await?).await }.await;
+            let error = result.err().map(|error| error.message);
+            if let Some(reason) = error.as_ref().filter(|_| error != logged_error) {
+                tracing::warn!(?reason, "cannot follow a change of address");
             }
+            logged_error = error;
         }
     }
 
@@ -98,6 +102,7 @@ impl NetworkSettings {
     async fn apply_plan(&mut self, plan: AddressPlan) -> Result<(), NodeError> {
         self.listeners.apply_plan(&plan).await?;
         self.witnessed_ips.retain(|&ip| plan.usable_addresses.iter().any(|address| address.ip == ip));
+        self.replica.record_own_addresses(&plan.usable_addresses);
         self.replica.publish_addresses(plan.published_addresses);
         self.witnesses.poll_queries(plan.unknown_ips);
         Ok(())

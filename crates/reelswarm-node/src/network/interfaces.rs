@@ -1,5 +1,6 @@
 //! Lists the addresses of this machine.
 
+use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use netdev::Interface;
@@ -26,6 +27,9 @@ pub fn list_local_addresses() -> Vec<LocalAddress> {
         addresses.extend(ips.map(|ip| LocalAddress { ip, kind: classify_interface(&interface) }));
     }
     addresses.sort_by_key(|address| (address.kind, Some(address.ip) != default_source, address.ip));
+    // Two interfaces can have one address, which can be bound only once.
+    let mut seen_ips = HashSet::new();
+    addresses.retain(|address| seen_ips.insert(address.ip));
     addresses.push(LocalAddress { ip: Ipv4Addr::LOCALHOST.into(), kind: InterfaceKind::Loopback });
     addresses
 }

@@ -51,10 +51,16 @@ impl PeerDirectory for ReplicaHandle {
     }
 
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
-        self.get_group_view().get_device_info(peer).map(|info| PeerLocation {
+        let group = self.get_group_view();
+        group.get_device_info(peer).map(|info| PeerLocation {
             addresses: info.addresses.clone(),
-            remote_site: (info.site != self.0.site).then(|| info.site.clone()),
+            remote_site: (!group.is_same_site(peer))
+                .then(|| group.get_visited_site(peer).unwrap_or_else(|| info.site.clone())),
         })
+    }
+
+    fn record_link_address(&self, peer: DeviceId, ip: std::net::IpAddr) {
+        self.record_location(peer, Some(ip));
     }
 
     fn get_site_limit(&self) -> Option<std::num::NonZeroU64> {

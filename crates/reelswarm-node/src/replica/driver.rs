@@ -110,7 +110,7 @@ impl<C: CopyExecutor> Driver<C> {
         let tick_time = clock.convert_deadline(replica.get_next_deadline());
         if self.handle.get_group_view().version != replica.log().device_version() {
             let view = GroupView::new(replica.log(), replica.device_id(), &self.handle.0.site);
-            *self.handle.0.group_view.lock() = Arc::new(view);
+            self.handle.replace_group_view(view);
         }
         drop(state);
         actions.into_iter().for_each(|action| self.execute_action(action));

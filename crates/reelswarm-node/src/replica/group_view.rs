@@ -1,16 +1,19 @@
 //! What the data path reads of the log. It never waits for the replica's lock, which a query or a bulk load can hold.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::num::NonZeroU64;
 
+use parking_lot::RwLock;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{DeviceInfo, InboundAccess, Log, Sites};
 use reelswarm_proto::replica::Replica;
 use reelswarm_proto::sync::Presence;
 
+use super::visits::find_visited_site;
 use crate::sites::get_active_rate;
 
-/// An immutable snapshot of the current devices, with their sites and addresses.
+/// An immutable snapshot of the current devices, with their sites and addresses. Only the visits change.
 pub struct GroupView {
     /// The log's `device_version`.
     pub(crate) version: u64,
@@ -19,6 +22,7 @@ pub struct GroupView {
     own_site: String,
     sites: Sites,
     devices: BTreeMap<DeviceId, Option<DeviceInfo>>,
+    visited_sites: RwLock<BTreeMap<DeviceId, String>>,
 }
 
 impl GroupView {
@@ -29,13 +33,14 @@ impl GroupView {
             own_id,
             own_site: own_site.to_owned(),
             sites: log.compute_sites(),
+            visited_sites: RwLock::default(),
             devices,
         }
     }
 
-    /// Returns the limit of this device's site that applies now, in bytes per second.
+    /// Returns the limit that applies now to the site in which this device is, in bytes per second.
     pub fn get_site_limit(&self) -> Option<NonZeroU64> {
-        get_active_rate(self.sites.limits.get(&self.own_site)?)
+        get_active_rate(self.sites.limits.get(self.visited_sites.read().get(&self.own_id).unwrap_or(&self.own_site))?)
     }
 
     pub(crate) fn sites(&self) -> &Sites {
@@ -66,8 +71,30 @@ impl GroupView {
         if device_id == self.own_id { Some(&self.own_site) } else { Some(&self.get_device_info(device_id)?.site) }
     }
 
+    /// Compares the sites in which the two devices are, which for a visitor is not its own.
     pub fn is_same_site(&self, device_id: DeviceId) -> bool {
-        self.get_site(device_id) == Some(self.own_site())
+        let visited_sites = self.visited_sites.read();
+        let get_present_site = |id| visited_sites.get(&id).map(String::as_str).or_else(|| self.get_site(id));
+        get_present_site(device_id) == get_present_site(self.own_id)
+    }
+
+    pub fn get_visited_site(&self, device_id: DeviceId) -> Option<String> {
+        self.visited_sites.read().get(&device_id).cloned()
+    }
+
+    /// Returns any device that has published `site`.
+    pub fn find_site_device(&self, site: &str) -> Option<DeviceId> {
+        self.iter_peer_infos().find(|(_, info)| info.site == site).map(|(device_id, _)| device_id)
+    }
+
+    pub(super) fn update_visit(&self, device_id: DeviceId, ip: Option<IpAddr>) {
+        let site =
+            self.get_device_info(device_id).zip(ip).and_then(|(info, ip)| find_visited_site(&self.sites, info, ip));
+        // A site without devices of its own has no coordinator.
+        match site.filter(|&site| site == self.own_site || self.find_site_device(site).is_some()) {
+            Some(site) => self.visited_sites.write().insert(device_id, site.to_owned()),
+            None => self.visited_sites.write().remove(&device_id),
+        };
     }
 
     /// Returns the devices that have published their site, sorted.

@@ -14,8 +14,10 @@ mod group_view;
 mod machine;
 mod maintenance;
 mod readiness;
+mod visits;
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -67,6 +69,8 @@ struct Shared {
     database: EntryDatabase,
     /// Held across each commit, so that the counts are stored in ascending order.
     commit_counter: Mutex<CommitCounter>,
+    /// The address at which this device, and each peer at its latest link, was last seen. Locked before `group_view`.
+    locations: Mutex<HashMap<DeviceId, Option<IpAddr>>>,
     /// The driver replaces it before it executes the actions of a change. The lock is held only to copy the pointer.
     group_view: Mutex<Arc<GroupView>>,
     /// A copy of the synchronizer's flag, which transfers read without the lock of `state`.
@@ -107,6 +111,7 @@ impl ReplicaHandle {
             state: Mutex::new(State { replica, clock, machine, next_command_id, pending_commands }),
             database,
             commit_counter: Mutex::new(commit_counter),
+            locations: Mutex::default(),
             group_view,
             has_log_backlog: false.into(),
             has_actions: Notify::new(),

@@ -68,6 +68,11 @@ impl SwarmDirectory for LogDirectory {
         self.replica.get_group_view().get_access(device) != InboundAccess::Indirect
     }
 
+    fn find_visited_device(&self) -> Option<DeviceId> {
+        let group = self.replica.get_group_view();
+        group.find_site_device(&group.get_visited_site(self.replica.device_id())?)
+    }
+
     fn has_log_backlog(&self) -> bool {
         self.replica.has_log_backlog()
     }

@@ -18,6 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use super::connection::{Message, WriteQueues, run_lane, run_primary};
 use super::frame::FrameKind;
 use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
+use super::link_path::LinkPath;
 use super::link_state::LinkState;
 use super::piece_queue::PieceQueue;
 use super::socket::configure_lane;
@@ -100,6 +101,7 @@ fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHa
         handle: handle.clone(),
         nonce: rand::random(),
         peer_nonce: None,
+        path: None,
         primary_queues: Some(WriteQueues { messages: Some(message_queue), pieces: handle.primary_pieces.clone() }),
         inbound_queue,
         dials: JoinSet::new(),
@@ -128,6 +130,8 @@ struct Link {
     handle: LinkHandle,
     nonce: LinkNonce,
     peer_nonce: Option<LinkNonce>,
+    /// Of the first connection.
+    path: Option<LinkPath>,
     /// Taken by the first primary connection.
     primary_queues: Option<WriteQueues>,
     inbound_queue: mpsc::Receiver<Box<Connection>>,
@@ -211,6 +215,10 @@ impl Link {
         }
     }
 
+    fn list_peer_addresses(&self) -> Vec<String> {
+        self.shared.directory.locate_peer(self.peer).unwrap_or_default().addresses
+    }
+
     fn check_membership(&self) -> Result<(), CloseReason> {
         if self.shared.directory.is_current(self.peer) { Ok(()) } else { Err(CloseReason::Requested) }
     }
@@ -244,6 +252,9 @@ impl Link {
         }
         if self.peer_nonce.is_none() {
             self.peer_nonce = Some(connection.peer_nonce);
+            let remote_address = connection.stream.get_ref().0.socket().peer_addr().map_err(CloseReason::Failed)?;
+            self.shared.directory.record_link_address(self.peer, remote_address.ip().to_canonical());
+            self.path = Some(LinkPath::new(remote_address, &self.list_peer_addresses()));
             let _ = self.shared.control_events.send(LinkEvent::Connected(self.peer)).await;
         } else if !is_same_link {
             return Err(if connection.is_inbound { CloseReason::Replaced(connection) } else { CloseReason::Requested });
@@ -288,6 +299,9 @@ impl Link {
 
     fn check_activity(&mut self) -> Result<(), CloseReason> {
         self.check_membership()?;
+        if self.path.as_ref().is_some_and(|path| path.is_outdated(&self.list_peer_addresses())) {
+            return Err(CloseReason::Failed(io::Error::other("another path is preferred now")));
+        }
         self.update_site();
         let state = &self.handle.state;
         let [has_sent, has_received, has_received_keepalive] =

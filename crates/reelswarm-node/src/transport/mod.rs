@@ -18,6 +18,7 @@ mod handshake_pacer;
 mod lane;
 mod lane_reader;
 mod link;
+mod link_path;
 mod link_state;
 mod listener;
 mod piece_queue;
@@ -68,6 +69,8 @@ pub trait PeerDirectory: Send + Sync + 'static {
     fn is_current(&self, peer: DeviceId) -> bool;
     /// Returns `None` if the site and addresses of `peer` are unknown.
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation>;
+    /// Reports the address at the other end of a new link, before any event of that link.
+    fn record_link_address(&self, _peer: DeviceId, _ip: std::net::IpAddr) {}
     /// Returns the limit of this device's site that applies now, in bytes per second.
     fn get_site_limit(&self) -> Option<std::num::NonZeroU64> {
         None

@@ -96,6 +96,10 @@ pub trait SwarmDirectory {
     fn accepts_connections(&self, _device: DeviceId) -> bool {
         true
     }
+    /// While this device visits another site, returns any device of that site. `list_site_devices` ignores visits.
+    fn find_visited_device(&self) -> Option<DeviceId> {
+        None
+    }
     /// See [`crate::sync::Synchronizer::has_backlog`].
     fn has_log_backlog(&self) -> bool {
         false
@@ -154,8 +158,10 @@ impl Context<'_> {
         self.actions.push_back(SwarmAction::Send { peer, message });
     }
 
-    /// Returns the devices in the site of `device`.
+    /// Returns the devices in the site of `device`. A visitor gets those of the visited site, without itself, so that it
+    /// ranks the same candidates as they do.
     fn list_site_devices(&self, device: DeviceId) -> Vec<DeviceId> {
+        let device = self.directory.find_visited_device().filter(|_| device == self.own_id).unwrap_or(device);
         self.directory.list_site_devices().into_iter().find(|devices| devices.contains(&device)).unwrap_or(vec![device])
     }
 }
@@ -451,6 +457,9 @@ impl<D: SwarmDirectory> Swarm<D> {
                 }
                 _ => context.send(peer, SwarmMessage::Leave(swarm_id)),
             },
+            // A visitor is too far from its own site to coordinate it, so that site turns to the next candidate.
+            SwarmMessage::Announce { .. } | SwarmMessage::Importers { .. } | SwarmMessage::CountFetchers(_)
+                if context.directory.find_visited_device().is_some() => {}
             SwarmMessage::Announce { swarm_id, import_weight, neighbour_count, report } => {
                 if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id, peer) {
                     coordinator.handle_announce(peer, import_weight, neighbour_count, report.0, context);

@@ -19,6 +19,8 @@ pub enum ServiceManager {
     Systemd,
     /// A launch agent, for macOS
     Launchd,
+    /// A launch daemon, for macOS. It needs no login and no Local Network permission, and cannot use the keychain
+    LaunchdDaemon,
 }
 
 pub fn print_service(manager: ServiceManager, directory: &DataDirectory, format: Format) -> CommandResult {
@@ -31,13 +33,22 @@ pub fn print_service(manager: ServiceManager, directory: &DataDirectory, format:
             // systemd expands variables in arguments, and not in the path of the executable.
             data_directory = escape_systemd(&data_directory).replace('$', "$$"),
         ),
-        ServiceManager::Launchd => format!(
+        ServiceManager::Launchd | ServiceManager::LaunchdDaemon => format!(
             include_str!("templates/launchd.plist"),
+            user_key =
+                if matches!(manager, ServiceManager::LaunchdDaemon) { render_user_key()? } else { String::new() },
             executable = partial_escape(&executable),
             data_directory = partial_escape(&data_directory),
         ),
     };
     print_document(text.as_bytes(), format)
+}
+
+/// A launch daemon runs as root unless it names a user.
+fn render_user_key() -> Result<String, NodeError> {
+    let user = std::env::var("USER").ok().filter(|user| !user.is_empty() && !user.contains(char::is_control));
+    let user = user.ok_or_else(|| NodeError::other("the variable USER must name the owner of the data directory"))?;
+    Ok(format!("  <key>UserName</key>\n  <string>{}</string>\n", partial_escape(&user)))
 }
 
 fn convert_path(path: &Path) -> Result<String, NodeError> {

@@ -33,6 +33,10 @@ fn service_definitions_escape_the_data_directory() {
     let [unit, agent] = ["systemd", "launchd"].map(|manager| node.run_text(&["service", manager]));
     assert!(unit.contains(r#"/R&D \"100%%\" $$HOME.data" daemon"#), "{unit}");
     assert!(agent.contains("/R&amp;D \"100%\" $HOME.data</string>"), "{agent}");
+    let output = node.build_command().args(["service", "launchd-daemon"]).env("USER", "a&b").output().unwrap();
+    let user_key = "  <key>UserName</key>\n  <string>a&amp;b</string>\n";
+    let daemon = String::from_utf8(output.stdout).unwrap();
+    assert!(daemon.contains(user_key) && daemon.replace(user_key, "").trim() == agent.trim(), "{daemon}");
 }
 
 #[test]

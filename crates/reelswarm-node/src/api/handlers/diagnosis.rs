@@ -1,6 +1,7 @@
 //! The checks of `doctor` that need the daemon.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 
 use bytesize::ByteSize;
@@ -53,6 +54,11 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
         services.fleet.survey_devices()
     );
     checks.push(address_check);
+    checks.extend(services.replica.get_group_view().get_visited_site(services.replica.device_id()).map(|site| {
+        let message =
+            format!("this machine is in a network of site {site:?}, and exchanges pieces as one of its devices");
+        Check::new("site", Severity::Ok, message)
+    }));
     checks.extend(site_checks.into_iter().flatten().chain(key_check).chain(check_pins(&services.shares)));
     checks.extend(check_space(&services.copies, &status).await);
     checks.extend(list_fleet_checks(&fleet_status));
@@ -177,6 +183,7 @@ async fn probe_site(rpc: &RpcClient, site: String, mut devices: Vec<DeviceId>) -
         }
         _ => Check::new("reachability", Severity::Ok, summary),
     };
+    let permission_check = cfg!(target_os = "macos").then(|| check_local_network_permission(&site, &results)).flatten();
     let device_checks = devices.into_iter().zip(results).filter_map(|(device_id, result)| {
         let (fault, device) = (result.err()?, rpc.replica().read_log(|log| NamedDevice::new(log, device_id)));
         let (severity, role) = match fault {
@@ -186,7 +193,17 @@ async fn probe_site(rpc: &RpcClient, site: String, mut devices: Vec<DeviceId>) -
         };
         Some(Check::new("reachability", severity, format!("{role} {device} at site {site:?} {fault}")))
     });
-    [site_check].into_iter().chain(device_checks).collect()
+    [site_check].into_iter().chain(permission_check).chain(device_checks).collect()
+}
+
+/// macOS has no call that reports the permission. Without it, a dial within the subnet fails with `EHOSTUNREACH`.
+fn check_local_network_permission(site: &str, results: &[Result<(), PathFault>]) -> Option<Check> {
+    let is_denied = |result: &Result<(), PathFault>| matches!(result, Err(PathFault::DialFailed(error)) if error.kind() == io::ErrorKind::HostUnreachable);
+    let message = format!(
+        "the daemon has no route to devices at site {site:?}; if they are running, allow reelswarm in System Settings > \
+         Privacy & Security > Local Network and restart the daemon, or install `reelswarm service launchd-daemon`"
+    );
+    results.iter().any(is_denied).then(|| Check::new("local network", Severity::Warning, message))
 }
 
 async fn check_space(copies: &Copies, status: &NodeStatus) -> Vec<Check> {
@@ -207,4 +224,21 @@ async fn check_space(copies: &Copies, status: &NodeStatus) -> Vec<Check> {
         check_amount("quota", unpinned_bytes, "of the quota not taken by pinned copies", "raise `quota`")
     });
     [disk_check].into_iter().chain(quota_check).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_missing_route_suggests_the_local_network_permission() {
+        let check_error = |kind: io::ErrorKind| {
+            check_local_network_permission(
+                "london",
+                &[Ok(()), Err(PathFault::Timeout), Err(PathFault::DialFailed(kind.into()))],
+            )
+        };
+        assert!(check_error(io::ErrorKind::HostUnreachable).unwrap().message.contains("Local Network"));
+        assert!(check_error(io::ErrorKind::ConnectionRefused).is_none());
+    }
 }
