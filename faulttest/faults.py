@@ -61,6 +61,13 @@ def disconnect_machine(group: Group, node: Node, fault: Fault) -> None:
     group.network.set_host_offline(node.host, False)
 
 
+def change_address(group: Group, node: Node, fault: Fault) -> None:
+    """The machine keeps its new address, which may be an earlier one."""
+    group.network.set_host_address(node.host, None)
+    time.sleep(fault.duration_s)
+    group.network.set_host_address(node.host, random.Random(fault.seed).choice(group.network.list_addresses(node.host)))
+
+
 def cut_machine_power(group: Group, node: Node, fault: Fault) -> None:
     _cut_power(group, [node], fault.duration_s)
 
@@ -182,6 +189,7 @@ INJECTORS: dict[str, Callable[[Group, Node, Fault], None]] = {
     "kill": kill_daemon,
     "pause": pause_daemon,
     "offline": disconnect_machine,
+    "change_address": change_address,
     "power_loss": cut_machine_power,
     "group_power_loss": cut_group_power,
     "full_disk": fill_disk,

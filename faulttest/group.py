@@ -18,6 +18,7 @@ from faulttest.history import Call, HistoryWriter, Phase, get_member_name
 from faulttest.node import Node, VolumeCluster
 from faulttest.settings import (
     PERMANENT_NODE_COUNT,
+    SPARE_ADDRESS_COUNT,
     MachineProfile,
     has_admin_role,
     has_storage_role,
@@ -144,6 +145,8 @@ def create_group(
         network = cleanup.enter_context(Network(sites))
         cluster = VolumeCluster(network.hosts, [root / str(host.index) for host in network.hosts], binary)
         machines = [Node(host, cluster, history, select_profile(host.index)) for host in network.hosts]
+        for host in (node.host for node in machines if node.is_roaming):
+            network.add_spare_addresses(host, SPARE_ADDRESS_COUNT)
         for volume in (volume for node in machines for volume in node.volumes):
             volume.create_file_system()
             cleanup.callback(volume.unmount_image)

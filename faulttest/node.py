@@ -43,6 +43,7 @@ class Node:
         self.volumes = [self.volume, *([self.external_volume] if profile.has_external_volume else [])]
         self.data_directory = cluster.get_data_directory(host)
         self.listen_address = f"{host.address}:{PORT}"
+        self.is_roaming = profile.is_roaming
         # All daemons share one kernel, so they would otherwise detect a single machine.
         self.machine_name = f"machine{self.index}"
         # Empty while the machine has no identity. A name, as defined for `Call.device`, is never reused.
@@ -88,7 +89,8 @@ class Node:
 
     def create_device(self, device: str, phase: Phase, *arguments: str) -> None:
         """Runs `init` or `join`, given in `arguments`. On success, configures and starts the daemon."""
-        options = ["--site", f"site{self.host.site_index}", "--listen", self.listen_address]
+        address_options = ["--port", str(PORT)] if self.is_roaming else ["--listen", self.listen_address]
+        options = ["--site", f"site{self.host.site_index}", *address_options]
         if (call := self.run_command(*arguments, *options, phase=phase, device=device)).is_success:
             self.update_config(self._settings | {"machine": self.machine_name})
             self.start_daemon()

@@ -51,7 +51,8 @@ def isolate_hosts(network: Network, hosts: list[Host]) -> Iterator[list[tuple[in
 def _change_rules(network: Network, verb: str, pairs: Iterable[tuple[Host, Host]], selector: str) -> None:
     lines_by_router: dict[str, list[str]] = {}
     for source, destination in pairs:
-        rule = f"rule {verb} priority 200 from {source.address} to {destination.address} {selector} blackhole"
-        lines_by_router.setdefault(network.routers[source.site_index], []).append(rule)
+        for sender, receiver in itertools.product(network.list_addresses(source), network.list_addresses(destination)):
+            rule = f"rule {verb} priority 200 from {sender} to {receiver} {selector} blackhole"
+            lines_by_router.setdefault(network.routers[source.site_index], []).append(rule)
     for router, lines in lines_by_router.items():
         run_batch(router, "ip", lines)

@@ -7,10 +7,10 @@ nothing which was synced are unrestricted, and may hit every machine at once.
 import itertools
 import math
 import random
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
 
-from faulttest.settings import LARGE_QUOTA_BYTES, PERMANENT_NODE_COUNT, SMALL_QUOTA_BYTES, get_quota_bytes
+from faulttest.settings import LARGE_QUOTA_BYTES, PERMANENT_NODE_COUNT, SMALL_QUOTA_BYTES, get_quota_bytes, is_roaming
 
 ROUND_DURATION_S = 25.0
 # Every eighth round has a partition that outlasts `repair_delay` and every connection timeout.
@@ -108,9 +108,9 @@ def _plan_round(
     if vacant_node is not None:
         faults.append(draw_fault("late_join", 10, vacant_node))
 
-    def add_fault(name: str, duration_s: float, *fault_nodes: int) -> None:
+    def add_fault(name: str, duration_s: float, *fault_nodes: int, reserved: Sequence[Fault] = ()) -> None:
         candidates = (draw_fault(name, duration_s, *fault_nodes) for _ in range(20))
-        if fault := next((fault for fault in candidates if not any(map(fault.overlaps, faults))), None):
+        if fault := next((fault for fault in candidates if not any(map(fault.overlaps, [*faults, *reserved]))), None):
             faults.append(fault)
 
     if index % 3 == 1:
@@ -137,6 +137,13 @@ def _plan_round(
             add_fault(name, 1, node)
     crowd = _plan_crowd(rng, index, round_duration_s, nodes, intact_nodes, faults)
     exporter = rng.choice([node for node in intact_nodes if not get_quota_bytes(node)])
+    # A peak fault starts as soon as the crowd reaches its peak.
+    peak_windows = [
+        replace(fault, offset_s=crowd.offset_s, duration_s=PEAK_TIMEOUT_S + fault.duration_s)
+        for fault in crowd.peak_faults
+    ]
+    for node in filter(is_roaming, nodes):
+        add_fault("change_address", rng.uniform(0, 3), node, reserved=peak_windows)
     return Round(index, round_duration_s, partition, destructive_fault, faults, crowd, exporter)
 
 

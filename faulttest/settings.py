@@ -15,6 +15,8 @@ LOWERED_QUOTA_BYTES = 1_000_000
 LARGE_IMAGE_BYTES = 3 << 30
 # A fetch or share leaves this part of a volume below 13 GB to the entry database and the copies' metadata.
 FLOOR_FRACTION = 0.02
+# With the initial address, one more than a device publishes.
+SPARE_ADDRESS_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,8 @@ class MachineProfile:
     image_bytes: int = LARGE_IMAGE_BYTES
     # A second volume, for outputs, which can be unmounted while the daemon runs.
     has_external_volume: bool = False
+    # The device has no `listen`, and the machine can change its address.
+    is_roaming: bool = False
 
 
 def has_storage_role(node_index: int) -> bool:
@@ -31,6 +35,10 @@ def has_storage_role(node_index: int) -> bool:
 
 def has_admin_role(node_index: int) -> bool:
     return node_index < PERMANENT_NODE_COUNT or node_index % 12 == 7
+
+
+def is_roaming(node_index: int) -> bool:
+    return node_index % 6 >= 4
 
 
 def get_quota_bytes(node_index: int) -> int | None:
@@ -44,7 +52,8 @@ def select_profile(node_index: int) -> MachineProfile:
     if has_storage_role(node_index):
         return MachineProfile(COMMON_SETTINGS | {"storage_role": "storage"})
     quota_bytes = get_quota_bytes(node_index)
-    return MachineProfile(COMMON_SETTINGS | ({"quota": f"{quota_bytes} B"} if quota_bytes else {}))
+    settings = COMMON_SETTINGS | ({"quota": f"{quota_bytes} B"} if quota_bytes else {})
+    return MachineProfile(settings, is_roaming=is_roaming(node_index))
 
 
 def select_profile_without_quota(node_index: int) -> MachineProfile:

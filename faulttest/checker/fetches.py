@@ -12,7 +12,15 @@ INDETERMINATE_EXIT_CODES = (None, ExitCode.DAEMON_NOT_RUNNING)
 # A partition can keep a crowd from starting, so a short run may interrupt none.
 MAX_UNINTERRUPTED_CROWD_COUNT = 3
 # A daemon keeps running during these faults, and so still knows the stagings whose records it has lost.
-FAULTS_WITHOUT_RESTART = {"pause", "offline", "full_disk", "corrupt_store", "damage_recipes", "cloned_disk"}
+FAULTS_WITHOUT_RESTART = {
+    "pause",
+    "offline",
+    "change_address",
+    "full_disk",
+    "corrupt_store",
+    "damage_recipes",
+    "cloned_disk",
+}
 
 
 def check_fetched_bytes(model: Model) -> Iterator[Violation]:
