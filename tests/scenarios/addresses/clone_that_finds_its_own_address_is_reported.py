@@ -24,7 +24,7 @@ def run_scenario(world):
     require(clone.start(), "the copy did not become ready")
 
     def has_clone_warning():
-        return any("same device key" in str(node.get("status").get("warnings")) for node in (ben, clone) if node.proc)
+        return any(node.get("status").get("is_clone_detected") for node in (ben, clone) if node.proc)
 
     world.expect(lib.wait(lambda: list_published_ips(ana, ben) == [clone.ip, ben.ip], 30), "the move is published")
     world.expect(not has_clone_warning(), "the move is no clone")
