@@ -75,6 +75,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## The daemon and its interfaces
 
 - [The structure of the daemon](daemon-structure.md)
+- [Devices find their own addresses](addresses.md)
 - [Driving the replica inside the daemon](control-driver.md)
 - [The local API and the job queue](local-api.md)
 - [Subscriptions, watches and the audit record](subscriptions-and-watches.md)
