@@ -62,6 +62,12 @@ pub fn abbreviate_id(id: impl Display) -> String {
     id.to_string().chars().take(ABBREVIATED_ID_LENGTH).collect()
 }
 
+/// Bounds a text that another device has sent.
+pub(crate) fn truncate_peer_text(text: &mut String) {
+    const MAX_LENGTH: usize = 300;
+    text.truncate(text.floor_char_boundary(MAX_LENGTH));
+}
+
 /// Joins the first few of `names`, of which there are `name_count`, and counts the others.
 pub(crate) fn join_names(names: impl IntoIterator<Item = String>, name_count: usize) -> String {
     const MAX_NAMED_COUNT: usize = 10;

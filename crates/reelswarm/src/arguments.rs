@@ -9,7 +9,9 @@ use reelswarm_node::api::messages::{LocalPath, Seconds};
 use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
-use crate::commands::{AutomationCommand, KeyStorageArguments, KeysCommand, ServiceManager, SiteCommand};
+use crate::commands::{
+    AutomationCommand, DevicesArguments, KeyStorageArguments, KeysCommand, ServiceManager, SiteCommand,
+};
 
 const HELP_FOOTER: &str = "\
 FILE is a file ID, a unique prefix of one, or a unique name.
@@ -171,6 +173,8 @@ pub enum ClientCommand {
     Reshare(OwnFileArguments),
     /// List the members and their devices
     Members,
+    /// Ask every device for its version, free space and problems
+    Devices(DevicesArguments),
     /// List the sites, or declare their networks and limits
     #[command(subcommand)]
     Site(SiteCommand),

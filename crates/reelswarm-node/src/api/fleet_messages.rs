@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::messages::Check;
-use crate::fleet::FleetStatus;
+use crate::fleet::{DeviceHealth, FleetStatus};
 use crate::retention::RecoverableFile;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,6 +16,20 @@ pub struct FleetReport {
     pub status: FleetStatus,
     /// The same facts as sentences, as `doctor` prints them.
     pub checks: Vec<Check>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListDevices {
+    pub site: Option<String>,
+    /// Omits the healthy devices.
+    #[serde(default)]
+    pub is_unhealthy: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeviceList {
+    pub devices: Vec<DeviceHealth>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

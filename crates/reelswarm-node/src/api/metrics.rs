@@ -13,6 +13,7 @@ use reelswarm_store::PieceStore;
 use tokio::net::TcpListener;
 
 use super::Services;
+use super::handlers::fleet::check_failing_devices;
 use super::handlers::queries::get_status;
 use super::messages::GetStatus;
 use super::tcp_server::serve_router;
@@ -55,6 +56,7 @@ pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeEr
     let traffic = services.transport.get_statistics();
     let (entry_count, pending_count) =
         services.replica.read_replica(|replica| (replica.log().entry_count(), replica.list_pending_shares().len()));
+    let failing_devices = services.fleet.list_failing_devices();
     let mut text = String::new();
 
     let counts = [
@@ -64,7 +66,21 @@ pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeEr
         ("log_entries", "Retained log entries.", entry_count),
         ("pending_shares", "Shares of this device that are not saved yet.", pending_count),
         ("links", "Links to other devices, open or being dialed.", traffic.link_count),
-        ("warnings", "Conditions that need an operator.", status.warnings.len()),
+        (
+            "warnings",
+            "Conditions that need an operator.",
+            status.warnings.len() + check_failing_devices(&failing_devices).len(),
+        ),
+        (
+            "unhealthy_devices",
+            "On an admin's device, the devices that report a problem.",
+            failing_devices.unhealthy.len(),
+        ),
+        (
+            "unreachable_devices",
+            "On an admin's device, the devices that do not answer.",
+            failing_devices.unreachable.len(),
+        ),
         (
             "failing_jobs",
             "Jobs that have failed or wait for a retry.",

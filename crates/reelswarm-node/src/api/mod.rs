@@ -11,6 +11,7 @@ mod handlers;
 pub mod item_messages;
 pub mod messages;
 mod metrics;
+mod peer_reports;
 mod playback;
 mod routes;
 mod search;
@@ -135,6 +136,7 @@ pub(crate) async fn serve(context: ApiContext) -> Result<(), NodeError> {
         web_page,
         effect_review: EffectReview::default(),
     });
+    peer_reports::connect_reports(&services);
     let router = routes::build_router(services.clone());
     tokio::select! {
         result = web_server.serve_page(router.clone()) => result,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Services;
 use super::context::RequestContext;
-use super::fleet_messages::{FleetReport, GetFleet, RecoverableList};
+use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
     automation, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, sites, storage,
     web_page,
@@ -151,6 +151,7 @@ define_routes! {
     GET  "/v1/config/changes" GetConfigChanges => PendingChanges,           diagnosis::get_config_changes, Local;
     GET  "/v1/metrics"       GetMetrics       => Metrics,                   reports::get_metrics, Local;
     GET  "/v1/fleet"         GetFleet         => FleetReport,               fleet::get_fleet, Local;
+    GET  "/v1/devices"       ListDevices      => DeviceList,                fleet::list_devices;
     GET  "/v1/diagnosis"     GetDiagnosis     => Diagnosis,                 diagnosis::get_diagnosis, Local;
 
     GET  "/v1/subscriptions"        ListSubscriptions  => RuleList<Subscription>,   automation::list_subscriptions, Local;

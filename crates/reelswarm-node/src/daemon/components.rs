@@ -117,7 +117,7 @@ impl Components {
         let cache_review = CacheReview::new(rpc.clone(), copies.clone(), outputs.clone());
         let inventories = removals.inventories().clone();
         let erasure = ErasureChecker::new(replica.clone(), copies.clone(), inventories.clone(), witnesses.clone());
-        let fleet = Fleet::new(rpc.clone(), transport.clone(), copies.clone(), inventories, erasure);
+        let fleet = Fleet::new(rpc.clone(), transport.clone(), copies.clone(), inventories, erasure, directory);
         let components = Self {
             directory: directory.clone(),
             replica,

@@ -1,39 +1,84 @@
 //! What a device reports about itself, and both sides of the guest request for it.
+//!
+//! Invariant: a report goes to other members, so it consists of fixed texts and numbers.
 
+use std::io;
+
+use futures_util::future::BoxFuture;
 use reelswarm_crypto::DeviceId;
-use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
-use reelswarm_store::PieceStore;
+use reelswarm_proto::replica::Replica;
+use reelswarm_proto::version::{Appended, STABLE_WIRE_VERSION, WIRE_VERSION};
+use reelswarm_store::{PieceStore, StoreError};
 
 use super::Fleet;
 use crate::copies::Copies;
 use crate::error::NodeError;
-use crate::rpc::{Backlog, HealthReport, QueryHealth, RpcClient, RpcError, StorageReport};
+use crate::replica::{NodeState, get_node_state};
+use crate::rpc::{Backlog, DeviceReport, HealthReport, QueryHealth, RpcClient, RpcError, StorageReport};
+use crate::text::truncate_peer_text;
+use crate::transport::PeerDirectory;
 
-/// A longer `problem` of another device is truncated.
-const MAX_PROBLEM_LENGTH: usize = 300;
+/// Further problems of another device are dropped.
+const MAX_PROBLEM_COUNT: usize = 16;
+/// With less free space, nothing can be shared or fetched on the volume.
+const MIN_FREE_BYTES: u64 = 1_000_000_000;
+
+/// Returns the problems of the components above `fleet`.
+pub(crate) type ProblemSource = Box<dyn Fn() -> BoxFuture<'static, Vec<String>> + Send + Sync>;
 
 pub(super) async fn report_health(fleet: &Fleet, requester: DeviceId) -> HealthReport {
-    let storage = if fleet.0.replica.is_admin(requester) { Some(report_storage(fleet).await) } else { None };
-    HealthReport { wire_version: WIRE_VERSION, storage }
+    let replica = &fleet.0.replica;
+    if !replica.is_current(requester) {
+        return HealthReport { wire_version: WIRE_VERSION, storage: None, device: Appended(None) };
+    }
+    let inspect =
+        |store: &PieceStore| Ok((store.get_free_bytes().ok(), store.check_writable().err().map(redact_error)));
+    // The only remaining error is the timeout.
+    let (free_bytes, store_problem) =
+        fleet.0.copies.inspect_store(inspect).await.unwrap_or_else(|error| (None, Some(error.message)));
+    let storage = replica.read_replica(|replica| report_storage(replica, store_problem));
+    let mut problems = Vec::from_iter(storage.problem.iter().map(|problem| format!("cannot store copies: {problem}")));
+    let conditions = replica.read_replica(|replica| {
+        [
+            (free_bytes.is_some_and(|bytes| bytes < MIN_FREE_BYTES), "less than 1 GB is free"),
+            (get_node_state(replica) == NodeState::Isolated, "too few devices answer it, so its index may be stale"),
+            (replica.log().is_restricted(replica.device_id()), "gets no new keys until an admin decides"),
+        ]
+    });
+    problems.extend(conditions.into_iter().filter(|(is_met, _)| *is_met).map(|(_, problem)| problem.to_owned()));
+    let list_further_problems = fleet.0.problem_source.wait().await;
+    problems.extend(list_further_problems().await);
+    let device = DeviceReport { version: env!("CARGO_PKG_VERSION").to_owned(), free_bytes, problems };
+    let storage = replica.is_admin(requester).then_some(storage);
+    HealthReport { wire_version: WIRE_VERSION, storage, device: Appended(Some(device)) }
 }
 
-async fn report_storage(fleet: &Fleet) -> StorageReport {
-    let store_problem = check_store(&fleet.0.copies).await.err().map(|error| error.message);
-    fleet.0.replica.read_replica(|replica| {
-        let (status, backlog) = (replica.get_storage_status(), replica.get_backlog());
-        let clone_problem = replica.is_clone_detected().then_some("another daemon runs a clone of its data directory");
-        StorageReport {
-            pinned_bytes: status.pinned_bytes,
-            available_bytes: status.available_bytes,
-            is_draining: status.is_draining,
-            problem: store_problem.or(replica.get_write_error().or(clone_problem).map(str::to_owned)),
-            backlog: Backlog {
-                repair_file_count: backlog.repair_file_count as u64,
-                move_file_count: backlog.move_file_count as u64,
-                move_bytes: backlog.move_bytes,
-            },
+/// Returns the cause of `error` without its path.
+fn redact_error(error: StoreError) -> String {
+    match error {
+        StoreError::Io { cause, .. } => {
+            cause.raw_os_error().map_or(cause.kind().into(), io::Error::from_raw_os_error).to_string()
         }
-    })
+        _ if error.is_out_of_space() => "the volume of the piece store is full".to_owned(),
+        _ => "the piece store is missing or inaccessible".to_owned(),
+    }
+}
+
+fn report_storage(replica: &Replica, store_problem: Option<String>) -> StorageReport {
+    let (status, backlog) = (replica.get_storage_status(), replica.get_backlog());
+    let write_problem = replica.get_write_error().map(|_| "its index cannot be written");
+    let clone_problem = replica.is_clone_detected().then_some("another daemon runs a clone of its data directory");
+    StorageReport {
+        pinned_bytes: status.pinned_bytes,
+        available_bytes: status.available_bytes,
+        is_draining: status.is_draining,
+        problem: store_problem.or(write_problem.or(clone_problem).map(str::to_owned)),
+        backlog: Backlog {
+            repair_file_count: backlog.repair_file_count as u64,
+            move_file_count: backlog.move_file_count as u64,
+            move_bytes: backlog.move_bytes,
+        },
+    }
 }
 
 /// Fails unless this device's piece store accepts a new file.
@@ -47,8 +92,10 @@ pub(super) async fn query_health(fleet: &Fleet, device_id: DeviceId) -> Option<H
         return Some(report_health(fleet, device_id).await);
     }
     let mut report = request_report(&fleet.0.rpc, device_id).await?;
-    if let Some(problem) = report.storage.as_mut().and_then(|storage| storage.problem.as_mut()) {
-        problem.truncate(problem.floor_char_boundary(MAX_PROBLEM_LENGTH));
+    report.storage.iter_mut().flat_map(|storage| &mut storage.problem).for_each(truncate_peer_text);
+    if let Some(device) = &mut report.device.0 {
+        device.problems.truncate(MAX_PROBLEM_COUNT);
+        device.problems.iter_mut().chain([&mut device.version]).for_each(truncate_peer_text);
     }
     Some(report)
 }
@@ -60,5 +107,5 @@ async fn request_report(rpc: &RpcClient, device_id: DeviceId) -> Option<HealthRe
     }
     // Of the versions that refuse the request, only the stable one publishes its machine.
     let is_stable = rpc.replica().read_log(|log| log.get_machine_id(device_id).is_some());
-    is_stable.then_some(HealthReport { wire_version: STABLE_WIRE_VERSION, storage: None })
+    is_stable.then_some(HealthReport { wire_version: STABLE_WIRE_VERSION, storage: None, device: Appended(None) })
 }

@@ -1,10 +1,12 @@
-//! The versions of the group's devices and, for admins, their storage and the removed machines that files depend on.
+//! The versions and the health of the group's devices and, for admins, their storage and the removed machines that files depend on.
 //!
 //! Invariant: a device asks others only while a client asks it. An idle group sends nothing for this, and the log holds
 //! none of it, so the results are observations of one device and never an input of the index (I1, I5).
 
 mod capacity;
+mod devices;
 mod health;
+mod last_contacts;
 mod probes;
 #[cfg(test)]
 mod tests;
@@ -18,16 +20,20 @@ use parking_lot::Mutex;
 use reelswarm_crypto::DeviceId;
 use reelswarm_proto::version::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 pub use self::capacity::{Capacity, DeviceCapacity, LargestDevice, StoreState, Usage};
-pub(crate) use self::health::check_store;
-use self::probes::{PROBE_LIFETIME, ProbeTable, probe_devices};
+pub(crate) use self::devices::FailingDevices;
+pub use self::devices::{DeviceHealth, DeviceState};
+pub(crate) use self::health::{ProblemSource, check_store};
+use self::last_contacts::LastContacts;
+use self::probes::{PROBE_LIFETIME, Probe, ProbeTable, probe_devices};
 pub use self::versions::OutdatedDevice;
 use crate::catalog::NamedDevice;
 use crate::copies::Copies;
+use crate::data_directory::DataDirectory;
 use crate::removal::{ErasureChecker, Inventories, RemovedDevice};
 use crate::replica::{NodeState, ReplicaHandle};
 pub use crate::rpc::Backlog;
@@ -66,6 +72,8 @@ struct Shared {
     inventories: Inventories,
     transport: Transport,
     probes: Mutex<ProbeTable>,
+    last_contacts: LastContacts,
+    problem_source: SetOnce<ProblemSource>,
     /// Held while a status is computed, so that none replaces a later one.
     publication_lock: tokio::sync::Mutex<()>,
     erasure: ErasureChecker,
@@ -82,6 +90,7 @@ impl Fleet {
         copies: Copies,
         inventories: Inventories,
         erasure: ErasureChecker,
+        directory: &DataDirectory,
     ) -> Self {
         let replica = rpc.replica().clone();
         let (probes, publication_lock, refresh) = Default::default();
@@ -93,6 +102,8 @@ impl Fleet {
             inventories,
             transport,
             probes,
+            last_contacts: LastContacts::load(directory),
+            problem_source: SetOnce::new(),
             publication_lock,
             erasure,
             refresh,
@@ -102,6 +113,11 @@ impl Fleet {
 
     pub fn add_handlers(&self, router: &mut RpcRouter) {
         router.add_handler(self, async |fleet, peer, _: QueryHealth| Ok(health::report_health(&fleet, peer).await));
+    }
+
+    /// Reports of health wait for this call.
+    pub fn set_problem_source(&self, source: ProblemSource) {
+        assert!(self.0.problem_source.set(source).is_ok(), "the source of problems is set once");
     }
 
     /// Returns the latest status at once, and renews an old one in the background. It omits the removed devices.
@@ -182,7 +198,7 @@ impl Fleet {
     }
 
     /// Selects the devices whose last answer is the oldest: any of them for an admin, and otherwise outdated ones.
-    /// An admin always asks the storage devices.
+    /// An admin always asks the storage devices, and also asks some that have reported a problem, which may have ended.
     fn select_devices(&self) -> Vec<DeviceId> {
         let (Shared { replica, transport, .. }, is_admin) = (&*self.0, self.is_admin());
         let own_id = replica.device_id();
@@ -193,11 +209,13 @@ impl Fleet {
             let (mut device_ids, mut candidates): (Vec<_>, Vec<_>) =
                 log.iter_current_device_ids().partition(|id| is_admin && is_required(id));
             let get_start_time = |device_id: &DeviceId| probes.get(device_id).map(|probe| probe.start_time);
+            candidates.sort_by_key(get_start_time);
+            let has_problems = |id: &mut DeviceId| is_admin && probes.get(id).is_some_and(Probe::has_problems);
+            device_ids.extend(candidates.extract_if(.., has_problems).take(MAX_SAMPLED_DEVICE_COUNT));
             candidates.retain(|&id| {
                 versions::get_wire_version(transport, own_id, id).is_some_and(|version| version < WIRE_VERSION)
                     || (is_admin && get_start_time(&id).is_none_or(|time| time.elapsed() >= PROBE_LIFETIME))
             });
-            candidates.sort_by_key(get_start_time);
             device_ids.extend(candidates.into_iter().take(MAX_SAMPLED_DEVICE_COUNT));
             device_ids
         })

@@ -8,6 +8,7 @@ use reelswarm_crypto::{DeviceId, SigningKey};
 use tokio::time::timeout;
 
 use super::messages::{GuestReply, Ping, Reply, Request};
+use super::sweep::Sweeper;
 use crate::data_directory::Record;
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
@@ -30,11 +31,12 @@ pub struct RpcClient {
     replica: ReplicaHandle,
     pub(super) transport: Transport,
     pub(super) signing_key: Arc<SigningKey>,
+    pub(super) sweeper: Sweeper,
 }
 
 impl RpcClient {
     pub(crate) fn new(replica: ReplicaHandle, transport: Transport, signing_key: Arc<SigningKey>) -> Self {
-        Self { replica, transport, signing_key }
+        Self { replica, transport, signing_key, sweeper: Sweeper::new() }
     }
 
     pub(crate) fn replica(&self) -> &ReplicaHandle {

@@ -10,6 +10,7 @@ mod payloads;
 mod router;
 mod stream;
 mod survey;
+mod sweep;
 
 pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
 pub(crate) use self::messages::{
@@ -21,7 +22,8 @@ pub(crate) use self::messages::{GuestMessage, GuestReply, Reply};
 pub(crate) use self::path_probe::PathFault;
 pub use self::payloads::Backlog;
 pub(crate) use self::payloads::{
-    HealthReport, InventoryItem, InventoryPage, StorageReport, WitnessAnswer, WitnessQuery, WitnessedRetraction,
+    DeviceReport, HealthReport, InventoryItem, InventoryPage, StorageReport, WitnessAnswer, WitnessQuery,
+    WitnessedRetraction,
 };
 pub(crate) use self::router::RpcRouter;
 pub(crate) use self::stream::{run_commit, run_step};

@@ -66,6 +66,18 @@ pub(crate) struct HealthReport {
     pub wire_version: u16,
     /// Only a current admin's device receives it.
     pub storage: Option<StorageReport>,
+    /// Only a current device receives it.
+    #[serde(default, skip_serializing_if = "Appended::is_absent")]
+    pub device: Appended<DeviceReport>,
+}
+
+/// Any member can read it, so it has no path and no name of a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DeviceReport {
+    pub version: String,
+    /// On the volume of the piece store.
+    pub free_bytes: Option<u64>,
+    pub problems: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,7 +86,7 @@ pub(crate) struct StorageReport {
     /// The room for further pins.
     pub available_bytes: u64,
     pub is_draining: bool,
-    /// Why the device cannot store a copy.
+    /// Why the device cannot store a copy. It has no path.
     pub problem: Option<String>,
     pub backlog: Backlog,
 }

@@ -63,7 +63,10 @@ impl<F: Future> Survey<F> {
 impl RpcClient {
     /// The survey asks this device first, if it is among `device_ids`, then those that are most likely to answer.
     pub(crate) fn start_survey<F: Future>(&self, device_ids: impl IntoIterator<Item = DeviceId>) -> Survey<F> {
-        let mut device_ids = Vec::from_iter(device_ids);
+        Survey::new(self.rank_devices(Vec::from_iter(device_ids)))
+    }
+
+    pub(super) fn rank_devices(&self, mut device_ids: Vec<DeviceId>) -> Vec<DeviceId> {
         device_ids.shuffle(&mut rand::rng());
         self.replica().read_replica(|replica| {
             device_ids.sort_by_cached_key(|&device_id| {
@@ -71,7 +74,7 @@ impl RpcClient {
                 (device_id != replica.device_id(), replica.synchronizer().get_presence(device_id), !is_storage)
             });
         });
-        Survey::new(device_ids)
+        device_ids
     }
 
     /// Runs a request for each of `device_ids`, and returns the results in the order of their arrival.

@@ -175,8 +175,8 @@ struct Shared {
     directory: Arc<dyn PeerDirectory>,
     links: Mutex<HashMap<DeviceId, LinkHandle>>,
     pending_callbacks: Mutex<callback::PendingCallbacks>,
-    /// The latest wire version of each peer that was current when it stated one.
-    peer_versions: Mutex<HashMap<DeviceId, u16>>,
+    /// The latest wire version of each peer that was current when it stated one, and the Unix time of that.
+    peer_versions: Mutex<HashMap<DeviceId, (u16, u64)>>,
     /// By the name of each other site that was dialed.
     handshake_pacers: Mutex<HashMap<String, Arc<HandshakePacer>>>,
     /// Lanes are optional, so they may take only a quarter of the process's descriptors.
@@ -197,7 +197,7 @@ impl Shared {
     fn record_peer_version(&self, peer: DeviceId, version: u16) {
         // Anyone can connect with a new key, so only current devices get an element.
         if self.directory.is_current(peer) {
-            self.peer_versions.lock().insert(peer, version);
+            self.peer_versions.lock().insert(peer, (version, crate::wall_clock::get_unix_seconds()));
         }
     }
 }
@@ -288,7 +288,12 @@ impl Transport {
 
     /// Returns `None` unless `peer` has stated its wire version since this transport started.
     pub fn get_peer_version(&self, peer: DeviceId) -> Option<u16> {
-        self.0.peer_versions.lock().get(&peer).copied()
+        self.0.peer_versions.lock().get(&peer).map(|(version, _)| *version)
+    }
+
+    /// Returns the Unix time at which `peer` last stated its wire version.
+    pub fn get_last_contact_time(&self, peer: DeviceId) -> Option<u64> {
+        self.0.peer_versions.lock().get(&peer).map(|(_, time)| *time)
     }
 
     /// Records a version that `peer` has stated outside a handshake.

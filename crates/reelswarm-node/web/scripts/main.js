@@ -14,12 +14,13 @@ import { installShortcuts } from "./shortcuts.js";
 import { startPolling, state } from "./state.js";
 import { renderStatus } from "./status.js";
 import { filesView, focusSearch } from "./views/files.js";
+import { fleetView } from "./views/fleet.js";
 import { membersView } from "./views/members.js";
 import { subscriptionsView } from "./views/subscriptions.js";
 import { transfersView } from "./views/transfers.js";
 import { refreshEffects } from "./views/unconfirmed.js";
 
-const VIEWS = [filesView, transfersView, subscriptionsView, membersView];
+const VIEWS = [filesView, transfersView, subscriptionsView, membersView, fleetView];
 
 let pressedList;
 

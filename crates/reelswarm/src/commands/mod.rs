@@ -4,6 +4,7 @@ mod automation;
 mod bulk_invitation;
 mod demo;
 mod demo_group;
+mod devices;
 mod events;
 mod fetching;
 mod installation;
@@ -28,6 +29,7 @@ use reelswarm_node::api::messages::Seconds;
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
 pub use self::automation::AutomationCommand;
+pub use self::devices::DevicesArguments;
 pub use self::installation::ServiceManager;
 pub use self::keys::{KeyStorageArguments, KeysCommand};
 pub use self::sites::SiteCommand;
@@ -118,6 +120,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Retract { selector, yes } => own_files::retract_files(session, selector, yes).await,
         ClientCommand::Reshare(selector) => own_files::reshare_files(session, selector).await,
         ClientCommand::Members => membership::list_members(session).await,
+        ClientCommand::Devices(arguments) => devices::list_devices(session, arguments).await,
         ClientCommand::Site(command) => sites::run_command(session, command).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
         ClientCommand::Invitations { command: None } => membership::list_invitations(session).await,

@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 
-use super::fleet::list_fleet_checks;
+use super::fleet::{check_failing_devices, list_fleet_checks};
 use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetConfigChanges, GetDiagnosis, Severity};
 use crate::api::status::{NodeStatus, build_status};
@@ -62,6 +62,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     checks.extend(site_checks.into_iter().flatten().chain(key_check).chain(check_pins(&services.shares)));
     checks.extend(check_space(&services.copies, &status).await);
     checks.extend(list_fleet_checks(&fleet_status));
+    checks.extend(check_failing_devices(&services.fleet.list_failing_devices()));
     checks
         .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
     let damage = describe_damaged_records(&services.data_directory).await;
@@ -189,6 +190,8 @@ async fn probe_site(rpc: &RpcClient, site: String, mut devices: Vec<DeviceId>) -
         let (severity, role) = match fault {
             _ if is_storage(device_id) => (Severity::Warning, "storage device"),
             PathFault::LargePacketsDropped => (Severity::Warning, "device"),
+            // An admin gets the full list from `check_failing_devices`, instead of this sample.
+            _ if rpc.replica().is_admin(rpc.replica().device_id()) => return None,
             _ => (Severity::Ok, "device"),
         };
         Some(Check::new("reachability", severity, format!("{role} {device} at site {site:?} {fault}")))

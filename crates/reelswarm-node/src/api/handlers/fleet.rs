@@ -1,18 +1,41 @@
-//! The versions and the storage of the other devices, as the findings of `status` and `doctor`.
+//! The versions, the health and the storage of the other devices, as the findings of `status` and `doctor`.
 
 use bytesize::ByteSize;
 
 use crate::api::Services;
-use crate::api::fleet_messages::{FleetReport, GetFleet};
+use crate::api::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices};
 use crate::api::messages::{Check, Severity};
 use crate::catalog::name_devices;
 use crate::error::NodeError;
-use crate::fleet::{Backlog, Capacity, DeviceCapacity, FleetStatus, LargestDevice, StoreState};
+use crate::fleet::{
+    Backlog, Capacity, DeviceCapacity, DeviceState, FailingDevices, FleetStatus, LargestDevice, StoreState,
+};
 use crate::removal::RemovedDevice;
 
 pub async fn get_fleet(services: &Services, _: GetFleet) -> Result<FleetReport, NodeError> {
     let status = services.fleet.wait_for_status().await;
     Ok(FleetReport { checks: list_fleet_checks(&status), status: FleetStatus::clone(&status) })
+}
+
+pub async fn list_devices(services: &Services, request: ListDevices) -> Result<DeviceList, NodeError> {
+    let mut devices = services.fleet.list_devices(request.site.as_deref()).await?;
+    devices.retain(|device| !request.is_unhealthy || device.state != DeviceState::Healthy);
+    Ok(DeviceList { devices })
+}
+
+/// Returns the warnings about unhealthy and unreachable devices. They are no part of `status`, which the page shows as a
+/// banner, because some laptop is always asleep.
+pub fn check_failing_devices(FailingDevices { unhealthy, unreachable }: &FailingDevices) -> Vec<Check> {
+    let findings = [("devices that report a problem", unhealthy), ("devices that do not answer", unreachable)];
+    let checks = findings.into_iter().filter(|(_, devices)| !devices.is_empty()).map(|(finding, devices)| {
+        let (count, names) = (devices.len(), name_devices(devices.iter()));
+        Check::new(
+            "devices",
+            Severity::Warning,
+            format!("{finding} ({count}): {names}; see `reelswarm devices --unhealthy`"),
+        )
+    });
+    checks.collect()
 }
 
 /// Returns the problems of the current devices. Only an admin is told of those that are no errors.

@@ -1,0 +1,54 @@
+"""The Fleet view, and the delivery of a file by name."""
+
+import re
+from typing import Any
+
+from playwright.sync_api import Locator, Page, expect
+
+from .group import Group, wait_until
+from .test_web_page import open_page, press_keys
+
+
+def get_device_rows(page: Page) -> Locator:
+    return page.get_by_role("region", name="Devices").get_by_role("group")
+
+
+def build_devices(device_count: int, **fields: Any) -> list[dict[str, Any]]:
+    """Each of `fields` is a list of values, through which the devices cycle."""
+    return [
+        {"device_id": f"{index:04x}" * 16, "name": f"suite-{index}", "member": f"editor {index // 3}", "site": "london"}
+        | {key: values[index % len(values)] for key, values in fields.items()}
+        for index in range(device_count)
+    ]
+
+
+def test_fleet_lists_silent_devices_first_and_no_state_of_a_stopped_daemon(group: Group, page: Page) -> None:
+    alice = group.start_node("alice", config='device_name = "desk"')
+    ben = group.start_node("ben", site="paris", config='device_name = "<b>suite\\u202e"')
+    wait_until(lambda: all(device["name"] for device in alice.run_json("devices")["devices"]))
+    open_page(page, alice)
+    press_keys(page, "5")
+    rows = get_device_rows(page)
+    expect(rows).to_contain_text([re.compile("desk.* free.*Healthy"), "<b>suite\\u{202e}ben · paris"])
+    ben.kill_daemon()
+    page.get_by_role("button", name="Refresh").click()
+    expect(rows).to_contain_text([re.compile("ben.*last seen.*Unreachable"), "desk"])
+    page.get_by_label("Filter devices").fill("PARIS unreach")
+    expect(rows).to_have_count(1)
+    alice.kill_daemon()
+    expect(page.locator("#banners")).to_contain_text("does not answer")
+    expect(rows.locator(".badge")).to_be_hidden()
+    expect(page.get_by_role("heading", name="1 unreachable")).to_be_hidden()
+
+
+def test_fleet_of_2000_devices_is_counted_and_searchable(group: Group, page: Page) -> None:
+    states, problems = ["unhealthy", "healthy"], [["failing jobs: 2"], []]
+    devices = build_devices(2000, state=states, problems=problems, free_bytes=[5e11], version=["0.4.0"])
+    page.route("**/v1/devices?*", lambda route: route.fulfill(json={"devices": devices}))
+    open_page(page, group.start_node("alice"))
+    press_keys(page, "5")
+    expect(page.get_by_role("heading", name="1,000 unhealthy · 1,000 healthy")).to_be_visible()
+    expect(page.get_by_text("1900 more not shown")).to_be_visible()
+    page.get_by_label("Filter devices").fill("healthy suite-199")
+    expect(get_device_rows(page)).to_contain_text([f"suite-{index}" for index in (199, 1991, 1993, 1995, 1997, 1999)])
+    expect(get_device_rows(page)).to_have_count(6)
