@@ -16,7 +16,7 @@ use crate::holdings::HoldingsTable;
 use crate::invitations::InviteTable;
 use crate::losses::LossTable;
 use crate::membership::Membership;
-use crate::payload::{Payload, Role};
+use crate::payload::{Payload, RemovalTarget, Role};
 use crate::postponed::{Delivery, PostponedPool};
 use crate::projects::{ProjectTable, Projects};
 use crate::register::{Register, WriteOutcome, write_register};
@@ -59,6 +59,8 @@ pub struct LogChange {
     pub is_membership_changed: bool,
     /// Whether entries may have been voided or restored. If so, files outside `changed_files` may have changed too.
     pub is_validity_changed: bool,
+    /// With `is_validity_changed`, the only devices whose files and holdings can have changed, if those are known. Sorted.
+    pub revalidated_devices: Option<Vec<DeviceId>>,
 }
 
 /// The entries of one group and the index folded from them.
@@ -165,7 +167,9 @@ impl Log {
         let mut outcome = self.fold_entry((entry, peer), is_accepted, &mut changed_references);
         self.postponed.enforce_limits();
         if let InsertOutcome::Applied(change) = &mut outcome {
-            change.is_validity_changed |= self.membership.revalidate_entries();
+            let is_revalidated = self.membership.revalidate_entries();
+            change.is_validity_changed |= is_revalidated;
+            change.revalidated_devices = if is_revalidated { None } else { self.list_revalidated_devices(change) };
             self.update_devices(change);
             let may_change_sites =
                 change.is_validity_changed || change.added.iter().any(|entry| entry.kind() == EntryKind::Site);
@@ -175,8 +179,13 @@ impl Log {
             self.key_version += u64::from(has_grant || change.is_membership_changed);
             if change.is_validity_changed {
                 self.projects.take();
-                self.shards = ShardCache::default();
                 self.files.invalidate_all_devices();
+                match &change.revalidated_devices {
+                    Some(device_ids) => (device_ids.iter())
+                        .flat_map(|device_id| self.files.list_device_files(*device_id))
+                        .for_each(|file_id| self.shards.invalidate_file(file_id)),
+                    None => self.shards = ShardCache::default(),
+                }
             }
             change.changed_files.iter().for_each(|file_id| self.shards.invalidate_file(*file_id));
             let held_files = changed_references.into_iter().flat_map(|file_ref| self.files.resolve_reference(file_ref));
@@ -185,6 +194,18 @@ impl Log {
             change.changed_files.dedup();
         }
         outcome
+    }
+
+    /// A removal that needs no revalidation concerns only the entries of its target, which speak for no other member.
+    fn list_revalidated_devices(&self, change: &LogChange) -> Option<Vec<DeviceId>> {
+        let [entry] = change.added.as_slice() else { return None };
+        let Payload::Remove(remove) = change.is_validity_changed.then(|| entry.decode_payload())?? else { return None };
+        let covered_id = match remove.target {
+            RemovalTarget::Device(device_id) => device_id,
+            RemovalTarget::Member(member_id) => member_id.founder(),
+        };
+        let device_ids = self.membership.iter_devices().map(|(admission, _)| admission.device_id);
+        Some(device_ids.filter(|device_id| self.membership.have_common_member(*device_id, covered_id)).collect())
     }
 
     fn fold_entry(

@@ -215,6 +215,12 @@ impl Log {
         self.files.get_state(file_id, &self.membership).0
     }
 
+    /// Returns the plaintext size of `file_id` if it is live.
+    pub fn get_live_size(&self, file_id: FileId) -> Option<u64> {
+        let (FileState::Live, Some(share)) = self.files.get_state(file_id, &self.membership) else { return None };
+        Some(share.view_file()?.size_bytes)
+    }
+
     /// Whether a valid retraction by the sharing device, or a finalized one, has compacted the file's entries.
     pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
         self.files.is_compacted(file_id) && self.is_validly_retracted(file_id)

@@ -42,7 +42,7 @@ pub use fingerprint::{
 };
 pub use listing::{Entry, EntryKind, MAX_DIRECTORY_ENTRY_COUNT};
 pub use piece_copy::PieceCopy;
-pub use pieces::{CopySummary, CopyVerification, OutputAllocation, PieceStore, StoredCopy, VolumeUsage};
+pub use pieces::{CopySummary, CopyVerification, OutputAllocation, PieceStore, StoredCopy, VerifiedCopy, VolumeUsage};
 pub use plaintext::{OutputCondition, OutputRequest, OutputStore, OutputSummary, PlaintextCopy, Staging, StreamReader};
 pub use private_files::check_not_private;
 pub use read_back::{ProgressCheck, ProgressTable, ReadBackProgress};

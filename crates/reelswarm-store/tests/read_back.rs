@@ -444,7 +444,7 @@ fn transfer_continues_after_a_restart_and_reads_its_earlier_pieces_again() {
             }
             PieceCopy::Sealed(_) => {
                 let store = PieceStore::open(root.join("project")).unwrap();
-                store.list_copies().and_then(|_| store.check_writable()).unwrap();
+                store.load_copies(|_| None).and_then(|_| store.check_writable()).unwrap();
                 PieceCopy::Sealed(store.open_copy(FILE_ID).unwrap().unwrap())
             }
         };

@@ -5,7 +5,6 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use reelswarm_proto::replica::StoredCopyInfo;
 use reelswarm_store::{CopySummary, DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -34,15 +33,18 @@ pub(crate) struct ChangeTimes {
 }
 
 impl ChangeTimes {
-    /// Schedules the deletion of the records whose files are not among `copies`.
-    pub fn load(local_records: &[LocalRecord], copies: &[StoredCopyInfo]) -> Self {
+    pub fn load(local_records: &[LocalRecord]) -> Self {
         let decode_record = |(key, value): &LocalRecord| {
             Some((FileId::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?), ChangeTime::decode(value).ok()?))
         };
-        let mut times: HashMap<_, _> = local_records.iter().filter_map(decode_record).collect();
-        let stored_ids: BTreeSet<_> = copies.iter().map(|copy| copy.file_id).collect();
-        let dirty_ids = times.extract_if(|file_id, _| !stored_ids.contains(file_id)).map(|(id, _)| id).collect();
-        Self { times, dirty_ids }
+        Self { times: local_records.iter().filter_map(decode_record).collect(), dirty_ids: BTreeSet::new() }
+    }
+
+    /// Schedules the deletion of the records whose files are not among `copies`, which are sorted by file ID.
+    pub fn remove_absent_copies(&mut self, copies: &[CopySummary]) {
+        let is_absent =
+            |file_id: &FileId, _: &mut _| copies.binary_search_by_key(file_id, |copy| copy.file_id).is_err();
+        self.dirty_ids.extend(self.times.extract_if(is_absent).map(|(file_id, _)| file_id));
     }
 
     pub fn get_time(&self, file_id: FileId) -> Option<ChangeTime> {

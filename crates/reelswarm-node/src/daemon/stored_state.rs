@@ -6,7 +6,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 use reelswarm_crypto::SigningKey;
 use reelswarm_proto::replica::{Identity, Replica, Settings, StoredCopyInfo, StoredState};
-use reelswarm_store::{CopySummary, OutputStore, PieceStore};
+use reelswarm_store::{CopySummary, OutputStore, PieceStore, VerifiedCopy};
 
 use crate::admission::InvitationTable;
 use crate::catalog::Catalog;
@@ -63,9 +63,12 @@ pub(super) fn load_state(
     let file_events = EventLog::load(&local_records, directory, restore.generation);
     let describe_copy =
         |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo { file_id, size_bytes, is_committed };
-    let summaries = store.list_copies()?;
+    let mut change_times = ChangeTimes::load(&local_records);
+    let summaries = store.load_copies(|file_id| {
+        Some(VerifiedCopy { change_time: change_times.get_time(file_id)?.0, size_bytes: log.get_live_size(file_id)? })
+    })?;
+    change_times.remove_absent_copies(&summaries);
     let copies: Vec<_> = summaries.iter().copied().map(describe_copy).collect();
-    let change_times = ChangeTimes::load(&local_records, &copies);
     let (output_store, stagings) = OutputStore::open(store.clone(), device_id, directory.stagings_path())?;
     let mut output_summaries = output_store.list_outputs()?;
     output_summaries.sort_by_key(|summary| summary.file_id);

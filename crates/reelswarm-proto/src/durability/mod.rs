@@ -291,8 +291,10 @@ impl Durability {
         for entry in &change.dropped {
             self.copies.retain_dropped_entry(entry, context);
         }
-        if change.is_validity_changed {
-            self.mark_all_files(context.log);
+        match &change.revalidated_devices {
+            Some(device_ids) => self.mark_revalidated_files(device_ids, context.log),
+            None if change.is_validity_changed => self.mark_all_files(context.log),
+            None => {}
         }
         // Becoming ready marks every file, so a bulk load needs no scan for each retraction.
         if context.is_ready() {
@@ -311,6 +313,17 @@ impl Durability {
             self.has_device_change = true;
             self.update_collections(|collection| collection.expedite_probes(context.now));
         }
+    }
+
+    /// Leaves out only the idle copies of live files that `device_ids`, which are sorted, have neither shared nor hold.
+    fn mark_revalidated_files(&mut self, device_ids: &[DeviceId], log: &Log) {
+        let is_concerned = |file_id: &FileId| {
+            device_ids.binary_search(&file_id.device()).is_ok() || log.get_file_state(*file_id) != FileState::Live
+        };
+        self.marked_files.extend(self.copies.iter_file_ids().filter(is_concerned).chain(self.plans.keys().copied()));
+        let held_ids = device_ids.iter().flat_map(|&device_id| log.list_last_holdings(device_id));
+        self.marked_files.extend(held_ids.map(|(file_id, _)| file_id).filter(|&file_id| self.copies.has_copy(file_id)));
+        self.mark_files_without_copies(log);
     }
 
     fn mark_held_files(&mut self, device_id: DeviceId, log: &Log) {
@@ -411,7 +424,13 @@ impl Durability {
 
     /// For the rare changes that affect every file: a removal, a drain, or a change of this device's state.
     pub fn mark_all_files(&mut self, log: &Log) {
-        self.marked_files.extend(self.copies.iter_file_ids().chain(self.shares.keys().copied()));
+        self.marked_files.extend(self.copies.iter_file_ids());
+        self.mark_files_without_copies(log);
+    }
+
+    /// Marks the files that can concern this device without a copy of them.
+    fn mark_files_without_copies(&mut self, log: &Log) {
+        self.marked_files.extend(self.shares.keys());
         self.marked_files.extend(self.requests.iter_files().chain(self.declined_files.iter_file_ids()));
         self.marked_files.extend(log.list_device_files(self.device_id));
     }

@@ -2,6 +2,7 @@
 
 mod copy;
 mod format;
+mod inventory;
 mod location;
 mod state;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use rustix::io::Errno;
 
 pub use self::copy::StoredCopy;
 use self::copy::{COPY_MODE, GUARDED_COPY_MODE, has_guarded_mode};
+pub use self::inventory::VerifiedCopy;
 use self::location::{StoreLocation, read_device_number};
 use self::state::CopyState;
 use self::usage::Allocations;
@@ -82,24 +84,32 @@ pub struct CopySummary {
     pub modification_time: (i64, i64),
 }
 
+impl CopySummary {
+    fn new(file_id: FileId, size_bytes: u64, is_committed: bool, metadata: &fs::Metadata) -> Self {
+        let change_time = (metadata.ctime(), metadata.ctime_nsec());
+        let modification_time = (metadata.mtime(), metadata.mtime_nsec());
+        Self { file_id, size_bytes, is_committed, change_time, modification_time }
+    }
+}
+
 impl PieceStore {
     /// Opens the store in `directory` whatever its owner, or creates it if its parent exists.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        Self::open_location(StoreLocation::open(directory.as_ref(), None, false)?)
+        StoreLocation::open(directory.as_ref(), None, false).map(Self::open_location)
     }
 
     /// Opens or creates the store of `owner_id`. Fails if it is another device's store. With `is_configured`, `directory`
     /// must exist.
     pub fn open_owned(directory: &Path, owner_id: DeviceId, is_configured: bool) -> Result<Self> {
-        Self::open_location(StoreLocation::open(directory, Some(owner_id), is_configured)?)
+        StoreLocation::open(directory, Some(owner_id), is_configured).map(Self::open_location)
     }
 
     pub fn exists(directory: &Path) -> bool {
         location::has_marker(directory)
     }
 
-    fn open_location(location: StoreLocation) -> Result<Self> {
-        let store = Self {
+    fn open_location(location: StoreLocation) -> Self {
+        Self {
             directory: location.directory.clone(),
             location,
             damaged_log_ids: Mutex::default(),
@@ -110,24 +120,7 @@ impl PieceStore {
             read_backs: ProgressTable::default(),
             drive_read_time: Mutex::new(Some(Instant::now())),
             pending_read_count: AtomicUsize::default(),
-        };
-        match store.sync_copies() {
-            Err(_) if store.is_deleted() && !store.directory.exists() => store.check_available()?,
-            result => result?,
         }
-        Ok(store)
-    }
-
-    /// A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
-    fn sync_copies(&self) -> Result<()> {
-        for file_id in self.list_file_ids()? {
-            let path = self.get_copy_path(file_id);
-            match File::open(&path) {
-                Err(error) if is_unreadable(&error) => {}
-                file => file.and_then(|file| reelswarm_sys::flush_file(&file)).add_context("sync", &path)?,
-            }
-        }
-        sync_directory(&self.directory)
     }
 
     pub fn directory(&self) -> &Path {
@@ -153,7 +146,7 @@ impl PieceStore {
             return Err(StoreError::CopyMismatch { file_id, reason });
         }
         let mut allocations = self.allocations.lock();
-        allocations.register_copy(file_id, layout.size_bytes());
+        allocations.register_copy(file_id, layout.size_bytes(), 0);
         if let Some(copy) = existing_copy {
             return Ok(copy);
         }
@@ -184,16 +177,6 @@ impl PieceStore {
         self.find_copy(&mut self.lock_shard(file_id), file_id)
     }
 
-    /// Lists the copies in file ID order, without replaying their logs. An unreadable copy is listed as uncommitted.
-    /// From then on, [`Self::measure_volume`] counts them.
-    pub fn list_copies(&self) -> Result<Vec<CopySummary>> {
-        let summaries =
-            self.list_file_ids()?.into_iter().filter_map(|file_id| self.get_copy_summary(file_id).transpose());
-        let summaries: Vec<CopySummary> = summaries.collect::<Result<_>>()?;
-        summaries.iter().for_each(|summary| self.allocations.lock().register_copy(summary.file_id, summary.size_bytes));
-        Ok(summaries)
-    }
-
     pub fn get_copy_summary(&self, file_id: FileId) -> Result<Option<CopySummary>> {
         let shard = self.lock_shard(file_id);
         let open_copy = shard.get(&file_id).and_then(Weak::upgrade);
@@ -217,9 +200,7 @@ impl PieceStore {
             .is_some_and(|(file, layout)| self.has_committed_log(&file, file_id, layout, metadata.len()))
             && open_copy.is_none_or(|copy| copy.is_committed());
         let size_bytes = layout.map_or(metadata.len(), |layout| layout.size_bytes());
-        let change_time = (metadata.ctime(), metadata.ctime_nsec());
-        let modification_time = (metadata.mtime(), metadata.mtime_nsec());
-        Ok(Some(CopySummary { file_id, size_bytes, is_committed, change_time, modification_time }))
+        Ok(Some(CopySummary::new(file_id, size_bytes, is_committed, &metadata)))
     }
 
     /// Durably deletes the copy of `file_id`, if there is one, and invalidates its handles.
@@ -397,7 +378,9 @@ impl PieceStore {
             io::ErrorKind::ReadOnlyFilesystem => File::open(&path),
             io::ErrorKind::PermissionDenied => {
                 let result = File::open(&path);
-                let is_own_guard = |file: &File| has_guarded_mode(file) && is_own_file(file);
+                let is_own_guard = |file: &File| {
+                    has_guarded_mode(file) && file.metadata().is_ok_and(|metadata| is_own_file(&metadata))
+                };
                 if !result.as_ref().is_ok_and(is_own_guard) {
                     self.denied_ids.lock().insert(file_id);
                 }
@@ -406,17 +389,6 @@ impl PieceStore {
             _ => Err(error),
         });
         Ok(allow_missing(result).add_context("open", &path)?.map(|file| (file, path)))
-    }
-
-    fn list_file_ids(&self) -> Result<Vec<FileId>> {
-        self.check_available()?;
-        let mut file_ids = Vec::new();
-        for entry in fs::read_dir(&self.directory).add_context("list", &self.directory)? {
-            let name = entry.add_context("list", &self.directory)?.file_name();
-            file_ids.extend(name.to_str().and_then(|name| name.strip_suffix(COPY_SUFFIX)?.parse::<FileId>().ok()));
-        }
-        file_ids.sort_unstable();
-        Ok(file_ids)
     }
 
     fn check_available(&self) -> Result<()> {
@@ -432,8 +404,8 @@ impl PieceStore {
     }
 }
 
-fn is_own_file(file: &File) -> bool {
-    file.metadata().is_ok_and(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())
+fn is_own_file(metadata: &fs::Metadata) -> bool {
+    metadata.uid() == rustix::process::geteuid().as_raw()
 }
 
 /// Whether `error`, from opening a file, concerns that file and not the resources of this process.

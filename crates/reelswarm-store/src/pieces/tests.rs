@@ -80,7 +80,7 @@ impl Fixture {
     }
 
     fn is_listed_as_committed(&self) -> bool {
-        self.store.list_copies().unwrap().iter().any(|summary| summary.is_committed)
+        self.store.load_copies(|_| None).unwrap().iter().any(|summary| summary.is_committed)
     }
 
     fn overwrite_bytes(&self, offset: u64, bytes: &[u8]) {
@@ -282,7 +282,7 @@ fn copy_that_cannot_be_opened_is_uncommitted_and_hides_no_other_copy() {
     // Permissions do not stop root, but a link to itself does.
     let path = fixture.store.get_copy_path(FileId::from_bytes([2; FileId::LENGTH]));
     std::os::unix::fs::symlink(&path, &path).unwrap();
-    let summaries = PieceStore::open(path.parent().unwrap()).unwrap().list_copies().unwrap();
+    let summaries = PieceStore::open(path.parent().unwrap()).unwrap().load_copies(|_| None).unwrap();
     assert_eq!(summaries.iter().map(|summary| summary.is_committed).collect::<Vec<_>>(), [true, false]);
 }
 
@@ -303,7 +303,7 @@ fn unplugged_volume_is_not_recreated() {
     fs::create_dir(&mount_point).unwrap();
     let store = PieceStore::open(mount_point.join("pieces")).unwrap();
     fs::rename(&mount_point, fixture.directory.path().join("unplugged")).unwrap();
-    assert_error!(store.list_copies(), StoreUnavailable);
+    assert_error!(store.load_copies(|_| None), StoreUnavailable);
     assert_error!(PieceStore::open(mount_point.join("pieces")), StoreUnavailable);
     // Linux leaves an empty mount point.
     fs::create_dir(&mount_point).unwrap();
@@ -325,7 +325,7 @@ fn configured_store_has_one_owner() {
     else {
         panic!("two devices opened {directory:?}");
     };
-    assert!(PieceStore::open_owned(directory, OWNER_ID, true).unwrap().list_copies().unwrap()[0].is_committed);
+    assert!(PieceStore::open_owned(directory, OWNER_ID, true).unwrap().load_copies(|_| None).unwrap()[0].is_committed);
 
     fs::remove_file(owner_path).unwrap();
     PieceStore::open_owned(directory, other_id, true).unwrap();

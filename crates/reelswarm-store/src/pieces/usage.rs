@@ -40,8 +40,8 @@ pub(super) struct Allocations {
 }
 
 impl Allocations {
-    pub fn register_copy(&mut self, file_id: FileId, size_bytes: u64) {
-        self.copies.insert(file_id, (size_bytes, 0));
+    pub fn register_copy(&mut self, file_id: FileId, size_bytes: u64, allocated_bytes: u64) {
+        self.copies.insert(file_id, (size_bytes, allocated_bytes.min(size_bytes)));
     }
 
     pub fn remove_copy(&mut self, file_id: FileId) {

@@ -23,7 +23,7 @@ use crate::tasks::BackgroundTasks;
 
 /// Another program must need longer than this to fill the reserve, or it meets a full volume before the cache is gone.
 const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(2);
-/// A check opens every copy and reads two small blocks of it.
+/// A check inspects every copy, and reads two small blocks of those that have changed since their verification.
 const MAX_PRESENCE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) fn start_maintenance(
@@ -105,10 +105,16 @@ async fn report_returned_copies(copies: &Copies, previous_ids: &HashSet<FileId>)
 
 /// Returns the complete copies that the store does not report as committed, and whether an outage may be the cause.
 async fn list_absent_copies(copies: &Copies) -> Vec<(FileId, bool)> {
-    let (file_ids, store) = (list_complete_copies(copies), copies.store().clone());
-    let inspect_copy = move |file_id| match store.get_copy_summary(file_id) {
-        Ok(Some(summary)) if summary.is_committed => None,
-        result => Some((file_id, result.is_err() && !store.is_deleted())),
+    let (file_ids, copies) = (list_complete_copies(copies), copies.clone());
+    let inspect_copy = move |file_id| {
+        let (store, verified_time) = (copies.store(), copies.state.verified_change_times.lock().get_time(file_id));
+        if verified_time.is_some_and(|time| store.is_copy_unchanged(file_id, time.0)) {
+            return None;
+        }
+        match store.get_copy_summary(file_id) {
+            Ok(Some(summary)) if summary.is_committed => None,
+            result => Some((file_id, result.is_err() && !store.is_deleted())),
+        }
     };
     run_blocking(move || Ok::<_, NodeError>(file_ids.into_iter().filter_map(inspect_copy).collect()))
         .await
