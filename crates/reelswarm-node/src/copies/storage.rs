@@ -205,11 +205,12 @@ impl Copies {
     }
 
     pub fn get_drain_status(&self) -> DrainStatus {
-        let storage = self.replica.read_replica(|replica| replica.get_storage_status());
+        let (storage, needed) =
+            self.replica.read_replica(|replica| (replica.get_storage_status(), replica.count_needed_copies()));
         DrainStatus {
             is_draining: storage.is_draining,
-            pinned_file_count: storage.pinned_copy_count,
-            voided_file_count: storage.voided_copy_count,
+            pinned_file_count: needed.copy_count,
+            voided_file_count: needed.voided_count,
             pinned_bytes: storage.pinned_bytes,
             waiting_reason: None,
         }

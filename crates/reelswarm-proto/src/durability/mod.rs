@@ -80,7 +80,8 @@ pub use self::retention_queue::{RetainedPin, RetainedPinAction, RetainedPinTask}
 pub use self::shares::MIN_SAVING_MEMBER_COUNT;
 use self::spare_capacity::Displacement;
 pub use self::status::{
-    Backlog, CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
+    Backlog, CopyLocation, FileDurability, LocalCopy, NeededCopies, RecoverableFile, ShareState, ShareStatus,
+    StorageStatus,
 };
 use self::timers::{TimerSet, UptimeClock};
 use crate::error::ReplicaError;
@@ -320,7 +321,8 @@ impl Durability {
         let is_concerned = |file_id: &FileId| {
             device_ids.binary_search(&file_id.device()).is_ok() || log.get_file_state(*file_id) != FileState::Live
         };
-        self.marked_files.extend(self.copies.iter_file_ids().filter(is_concerned).chain(self.plans.keys().copied()));
+        self.marked_files.extend(self.copies.iter_file_ids().filter(is_concerned));
+        self.marked_files.extend(self.plans.iter().filter_map(|(file_id, plan)| plan.has_work().then_some(*file_id)));
         let held_ids = device_ids.iter().flat_map(|&device_id| log.list_last_holdings(device_id));
         self.marked_files.extend(held_ids.map(|(file_id, _)| file_id).filter(|&file_id| self.copies.has_copy(file_id)));
         self.mark_files_without_copies(log);

@@ -77,6 +77,10 @@ impl Plan {
         self.backoff = None;
     }
 
+    pub fn has_work(&self) -> bool {
+        self.collection.is_some() || self.step.is_some() || self.shortage_time.is_some() || self.backoff.is_some()
+    }
+
     /// Whether too few holders confirm their pins.
     fn needs_repair(&self) -> bool {
         self.get_step().is_some_and(|step| step.purpose == Purpose::Repair)

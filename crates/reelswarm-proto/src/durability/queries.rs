@@ -5,9 +5,11 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{EntryKind, File, FileState, Log, VerifiedEntry};
 
+use super::copies::CopyState;
 use super::policy::get_required_copy_count;
 use super::{
-    Context, CopyLocation, Durability, FileDurability, LocalCopy, RecoverableFile, StorageStatus, is_replicated,
+    Context, CopyLocation, Durability, FileDurability, LocalCopy, NeededCopies, RecoverableFile, StorageStatus,
+    is_replicated,
 };
 
 impl Durability {
@@ -53,32 +55,42 @@ impl Durability {
         self.copies.iter_file_ids().filter_map(|file_id| self.get_local_copy(file_id)).collect()
     }
 
-    pub fn get_storage_status(&self, log: &Log) -> StorageStatus {
-        let pinned_copies = self.copies.iter_copies().filter(|&(file_id, copy)| {
+    fn iter_pinned_copies(&self, log: &Log) -> impl Iterator<Item = (FileId, &CopyState)> {
+        self.copies.iter_copies().filter(|&(file_id, copy)| {
             // The sharer pins its copy when sealing ends.
             copy.is_pinned()
                 || copy.is_unrecorded()
                 || (self.is_from_this_run(file_id) && self.is_sealing(file_id, log.get_file_state(file_id)))
-        });
-        let pinned_states = pinned_copies.clone().map(|(file_id, _)| log.get_file_state(file_id));
-        // A voided share is not withdrawn: an admin can restore it, and this pin may be its last copy.
-        let needed_copies = pinned_copies.clone().filter(|&(file_id, copy)| match log.get_file_state(file_id) {
-            FileState::Retracted => (copy.is_complete() || copy.is_inaccessible) && copy.has_share_entry(file_id, log),
-            state => state != FileState::Conflicted,
-        });
-        let last_copies = self.copies.iter_copies().filter(|(_, copy)| copy.is_last_unpinned_copy());
+        })
+    }
+
+    pub fn get_storage_status(&self, log: &Log) -> StorageStatus {
+        let allocated_pins = self.iter_pinned_copies(log).filter(|(_, copy)| !copy.is_unallocated);
         StorageStatus {
             quota_bytes: self.settings.quota_bytes,
             used_bytes: self.copies.used_bytes(),
-            pinned_bytes: pinned_copies
-                .filter(|(_, copy)| !copy.is_unallocated)
-                .map(|(_, copy)| copy.size_bytes())
-                .sum(),
+            pinned_bytes: allocated_pins.map(|(_, copy)| copy.size_bytes()).sum(),
             available_bytes: self.copies.get_available_bytes(),
-            pinned_copy_count: needed_copies.count() + last_copies.count(),
-            voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),
             is_draining: self.is_draining,
         }
+    }
+
+    /// Looks up the file of every pin.
+    pub fn count_needed_copies(&self, log: &Log) -> NeededCopies {
+        let last_copies = self.copies.iter_copies().filter(|(_, copy)| copy.is_last_unpinned_copy());
+        let mut counts = NeededCopies { copy_count: last_copies.count(), voided_count: 0 };
+        for (file_id, copy) in self.iter_pinned_copies(log) {
+            let state = log.get_file_state(file_id);
+            // A voided share is not withdrawn: an admin can restore it, and this pin may be its last copy.
+            counts.copy_count += usize::from(match state {
+                FileState::Retracted => {
+                    (copy.is_complete() || copy.is_inaccessible) && copy.has_share_entry(file_id, log)
+                }
+                state => state != FileState::Conflicted,
+            });
+            counts.voided_count += usize::from(state == FileState::Voided);
+        }
+        counts
     }
 
     pub fn describe_file(&self, file: File, context: Context) -> FileDurability {

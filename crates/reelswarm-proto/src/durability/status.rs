@@ -64,12 +64,16 @@ pub struct StorageStatus {
     pub pinned_bytes: u64,
     /// The room for further pins, including what the cache occupies.
     pub available_bytes: u64,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NeededCopies {
     /// Pins of live, restorable or recoverable files, and copies that are being sealed or are about to be pinned.
     /// A drain is complete when this is 0.
-    pub pinned_copy_count: usize,
-    /// Those of `pinned_copy_count` whose shares are voided.
-    pub voided_copy_count: usize,
-    pub is_draining: bool,
+    pub copy_count: usize,
+    /// Those of `copy_count` whose shares are voided.
+    pub voided_count: usize,
 }
 
 /// The background work of one device that is running or waiting.

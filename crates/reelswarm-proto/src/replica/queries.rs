@@ -9,6 +9,7 @@ use reelswarm_log::{
 };
 
 use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
+use crate::durability::NeededCopies;
 use crate::sync::{SyncState, Synchronizer};
 
 impl Replica {
@@ -190,6 +191,10 @@ impl Replica {
 
     pub fn get_storage_status(&self) -> StorageStatus {
         self.durability.get_storage_status(&self.core.log)
+    }
+
+    pub fn count_needed_copies(&self) -> NeededCopies {
+        self.durability.count_needed_copies(&self.core.log)
     }
 
     /// Takes time proportional to the number of local copies.

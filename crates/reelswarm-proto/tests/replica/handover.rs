@@ -143,11 +143,11 @@ fn pins_survive_random_unseeds_power_losses_and_message_loss() {
 fn drain_survives_a_restart_and_refuses_new_pins() {
     let mut cluster = Cluster::new("aaab", 3);
     let file_ids: Vec<_> = (0..20).map(|_| cluster.save_file(0).0).collect();
-    assert_eq!(cluster.get_replica(3).get_storage_status().pinned_copy_count, 20);
+    assert_eq!(cluster.get_replica(3).count_needed_copies().copy_count, 20);
     cluster.run_command(3, Command::SetDraining(true)).unwrap();
     cluster.advance_clock(STEP * 6);
     cluster.start_node(3);
-    cluster.wait_until(|cluster| cluster.get_replica(3).get_storage_status().pinned_copy_count == 0);
+    cluster.wait_until(|cluster| cluster.get_replica(3).count_needed_copies().copy_count == 0);
     assert_ne!(cluster.save_file(0).1, 3);
     assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() >= 2));
 }
@@ -158,9 +158,9 @@ fn drain_is_incomplete_during_sealing() {
     let file_id = cluster.begin_share(0, 1000, 2);
     let _lease = cluster.reserve_space(0, file_id, 1000, SpacePurpose::Share).unwrap();
     cluster.run_command(0, Command::SetDraining(true)).unwrap();
-    assert_eq!(cluster.get_replica(0).get_storage_status().pinned_copy_count, 1);
+    assert_eq!(cluster.get_replica(0).count_needed_copies().copy_count, 1);
     cluster.finish_share(0, file_id);
-    cluster.wait_until(|cluster| cluster.get_replica(0).get_storage_status().pinned_copy_count == 0);
+    cluster.wait_until(|cluster| cluster.get_replica(0).count_needed_copies().copy_count == 0);
     assert!(cluster.list_pinners(file_id).into_iter().filter(|&index| index != 0).count() >= 2);
 }
 
@@ -335,8 +335,8 @@ fn drain_is_incomplete_while_a_cached_copy_is_the_last_one() {
     cluster.wait_until(|cluster| cluster.get_replica(seeder).log().list_pinners(file_id).is_empty());
     cluster.advance_clock(Duration::from_secs(1));
     cluster.run_command(seeder, Command::SetDraining(true)).unwrap();
-    assert_eq!(cluster.get_replica(seeder).get_storage_status().pinned_copy_count, 1);
+    assert_eq!(cluster.get_replica(seeder).count_needed_copies().copy_count, 1);
     cluster.advance_clock(Duration::from_secs(60));
-    cluster.wait_until(|cluster| cluster.get_replica(seeder).get_storage_status().pinned_copy_count == 0);
+    cluster.wait_until(|cluster| cluster.get_replica(seeder).count_needed_copies().copy_count == 0);
     cluster.wait_until(|cluster| cluster.get_replica(0).log().list_pinners(file_id).len() == 2);
 }

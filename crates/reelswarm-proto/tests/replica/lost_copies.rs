@@ -220,7 +220,7 @@ fn drain_waits_for_a_retracted_pin_that_an_outage_has_withdrawn() {
     cluster.get_process(replica).replica.set_inaccessible(file_id, true);
     cluster.send_event(replica, Event::CopyDamaged(file_id));
     cluster.run_step();
-    assert_eq!(cluster.get_replica(replica).get_storage_status().pinned_copy_count, 1);
+    assert_eq!(cluster.get_replica(replica).count_needed_copies().copy_count, 1);
 }
 
 #[test]

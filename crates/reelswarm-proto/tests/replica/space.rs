@@ -251,7 +251,7 @@ fn rescue_may_use_all_but_the_smallest_reserve_and_its_copy_is_pinned_across_a_r
     cluster.start_node(index);
     cluster.run_command(index, Command::CollectGarbage).unwrap();
     cluster.advance_clock(STEP * 2);
-    assert_eq!(cluster.get_replica(index).get_storage_status().pinned_copy_count, 8);
+    assert_eq!(cluster.get_replica(index).count_needed_copies().copy_count, 8);
     assert_eq!(list_presence(&cluster, index, file_ids), std::array::from_fn(|index| index < 8));
 }
 

@@ -1,6 +1,8 @@
 //! Writes the reference index as data directories that a daemon can run in.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -45,11 +47,12 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
     let DirectoryOptions { output_directory, server_listen, client_listen, mut config } = options;
     config.validate_counts()?;
     ensure!(!output_directory.exists(), "output_directory {} exists", output_directory.display());
+    // As the only storage device, the server is a quorum (I4).
     let addresses = [server_listen, client_listen];
     let describe_daemon = |address: SocketAddr| DeviceInfo {
         site: DAEMON_SITE.to_owned(),
         addresses: vec![address.to_string()],
-        is_storage: false,
+        is_storage: address == server_listen,
         ..DeviceInfo::default()
     };
     config.daemon_infos = addresses.map(describe_daemon).into();
@@ -72,6 +75,9 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
         };
         let (directory, device) = (DataDirectory::new(output_directory.join(name)), device.clone());
         import_device(&directory, device.signing_key, device.agreement_key, log, &network)?;
+        if name == "current" {
+            writeln!(File::options().append(true).open(directory.config_path())?, "storage_role = \"storage\"")?;
+        }
     }
 
     let mut report = DirectoryReport {

@@ -205,7 +205,9 @@ impl<'a> Generator<'a> {
     /// Publishes no address, so that a daemon that loads the index never dials a device that does not exist.
     fn publish_device_info(&mut self, device_index: usize) {
         let site = get_site_name(device_index);
-        let info = DeviceInfo { site, is_storage: device_index < 2 * SITE_COUNT, ..DeviceInfo::default() };
+        // Running daemons could not be a quorum beside storage devices that never answer.
+        let is_storage = device_index < 2 * SITE_COUNT && self.config.daemon_infos.is_empty();
+        let info = DeviceInfo { site, is_storage, ..DeviceInfo::default() };
         self.publish(device_index, |author, _| author.set_device_info(info));
     }
 
