@@ -159,10 +159,13 @@ fn insertion_reports_every_change() {
                 let previous_state = previous.files[file_id].state;
                 let has_entry = log.get_file(*file_id).is_some()
                     || !matches!(previous_state, FileState::Unknown | FileState::Retracted);
-                assert!(
-                    !has_entry || change.is_validity_changed || change.changed_files.contains(file_id),
-                    "{entry:?}"
-                );
+                let is_revalidated =
+                    change.revalidated_devices.as_ref().map_or(change.is_validity_changed, |device_ids| {
+                        let is_holder =
+                            |device_id| log.list_last_holdings(device_id).iter().any(|(id, _)| id == file_id);
+                        device_ids.iter().any(|&device_id| device_id == file_id.device() || is_holder(device_id))
+                    });
+                assert!(!has_entry || is_revalidated || change.changed_files.contains(file_id), "{entry:?}");
                 if row.state.is_listed() != previous_state.is_listed() || row.holders != previous.files[file_id].holders
                 {
                     assert_ne!(log.compute_index_digest(), previous_digest, "{entry:?}");

@@ -102,6 +102,7 @@ struct Generator<'a> {
     holding_slots: HashMap<usize, (Arc<SigningKey>, HoldingSlots)>,
     should_defer_signing: bool,
     has_root_key: bool,
+    storage_count: usize,
     history_length: usize,
     visit_entry: &'a mut dyn FnMut(HistoryEntry),
     rng: StdRng,
@@ -134,6 +135,8 @@ impl<'a> Generator<'a> {
             holding_slots: HashMap::new(),
             should_defer_signing: config.should_defer_signing,
             has_root_key: !config.is_root_key_offline,
+            // Running daemons could not be a quorum beside storage devices that never answer.
+            storage_count: if config.daemon_infos.is_empty() { 2 * SITE_COUNT } else { 0 },
             history_length: 0,
             visit_entry,
             rng,
@@ -205,8 +208,7 @@ impl<'a> Generator<'a> {
     /// Publishes no address, so that a daemon that loads the index never dials a device that does not exist.
     fn publish_device_info(&mut self, device_index: usize) {
         let site = get_site_name(device_index);
-        // Running daemons could not be a quorum beside storage devices that never answer.
-        let is_storage = device_index < 2 * SITE_COUNT && self.config.daemon_infos.is_empty();
+        let is_storage = device_index < self.storage_count;
         let info = DeviceInfo { site, is_storage, ..DeviceInfo::default() };
         self.publish(device_index, |author, _| author.set_device_info(info));
     }

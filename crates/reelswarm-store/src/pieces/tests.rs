@@ -504,3 +504,21 @@ fn pieces_behind_a_corrupt_record_are_restored() {
     drop(copy);
     assert_eq!(fixture.verify_copy(), (3, true));
 }
+
+#[test]
+fn verified_copy_is_trusted_only_while_its_ctime_is_unchanged() {
+    let fixture = Fixture::new(100);
+    let copy = fixture.create_committed_copy();
+    let change_time = fixture.store.get_copy_summary(FILE_ID).unwrap().unwrap().change_time;
+    assert!(!fixture.store.is_copy_unchanged(FILE_ID, change_time), "an open handle can know of damage");
+    drop(copy);
+    assert!(fixture.store.is_copy_unchanged(FILE_ID, change_time));
+    // The size shows whether the header was read.
+    let load_copy = || fixture.store.load_copies(|_| Some(VerifiedCopy { size_bytes: 7, change_time })).unwrap()[0];
+    assert_eq!((load_copy().size_bytes, load_copy().is_committed), (7, true));
+    while load_copy().change_time == change_time {
+        open_private_file(&fixture.copy_path, false).unwrap().set_len(format::get_log_offset(fixture.layout)).unwrap();
+    }
+    assert_eq!((load_copy().size_bytes, load_copy().is_committed), (100, false));
+    assert!(!fixture.store.is_copy_unchanged(FILE_ID, change_time));
+}
