@@ -67,7 +67,7 @@ impl PieceStore {
         })
     }
 
-    pub(super) fn list_file_ids(&self) -> Result<Vec<FileId>> {
+    fn list_file_ids(&self) -> Result<Vec<FileId>> {
         self.check_available()?;
         let mut file_ids = Vec::new();
         for entry in fs::read_dir(&self.directory).add_context("list", &self.directory)? {

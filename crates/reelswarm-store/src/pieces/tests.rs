@@ -355,9 +355,9 @@ fn store_that_is_deleted_while_it_opens_is_created_again() {
         directory_to_delete.take().into_iter().for_each(|directory| fs::remove_dir_all(directory).unwrap());
         Ok(())
     });
-    let store = PieceStore::open(&directory).unwrap();
+    let summaries = PieceStore::open(&directory).unwrap().load_copies(|_| None).unwrap();
     clear_interceptor();
-    assert!(PieceStore::exists(&directory) && store.list_file_ids().unwrap().is_empty());
+    assert!(PieceStore::exists(&directory) && summaries.is_empty());
 }
 
 #[test]
