@@ -97,16 +97,17 @@ class Node:
     def post(self, route, **params):
         return self.api("POST", route, **params)
 
-    def command(self, *args):
-        return ["nsenter", "--net=" + self.ns, self.w.binary, "--data-dir", self.data, *map(str, args)]
+    def command(self, *args, data_directory=None):
+        data_directory = data_directory or self.data
+        return ["nsenter", "--net=" + self.ns, self.w.binary, "--data-dir", data_directory, *map(str, args)]
 
-    def cli(self, *args, limit=90):
+    def cli(self, *args, limit=90, **options):
         call = self.w.log(
             "cli", node=self.name, args=[str(a)[:160] for a in args if not str(a).startswith("reelswarm-invite")]
         )
         try:
             r = subprocess.run(
-                self.command(*args), capture_output=True, text=True, timeout=limit, stdin=subprocess.DEVNULL
+                self.command(*args, **options), capture_output=True, text=True, timeout=limit, stdin=subprocess.DEVNULL
             )
             result = r.returncode, r.stdout.strip(), r.stderr.strip()
         except subprocess.TimeoutExpired:
@@ -118,7 +119,7 @@ class Node:
         self.settings.update(settings)
         with open(self.data + "/config.toml", "w") as f:
             for key, value in self.settings.items():
-                f.write(f"{key} = {value}\n" if key in ("port", "networks") else f'{key} = "{value}"\n')
+                f.write(f"{key} = {value}\n" if key in ("port", "networks", "gateway") else f'{key} = "{value}"\n')
 
     def start(self, ready=True):
         self.w.log("start", node=self.name)

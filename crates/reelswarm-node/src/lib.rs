@@ -42,6 +42,6 @@ pub use daemon::run_daemon;
 pub use data_directory::DataDirectory;
 pub use error::{ErrorKind, NodeError};
 pub use name_pattern::NamePattern;
-pub use reelswarm_log::MAX_LABEL_BYTES;
+pub use reelswarm_log::{InboundAccess, MAX_LABEL_BYTES};
 pub use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 pub use wall_clock::get_unix_seconds;

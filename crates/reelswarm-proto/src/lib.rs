@@ -1,5 +1,6 @@
 //! Messages and state machines, without I/O.
 
+pub mod connectivity;
 pub mod durability;
 mod error;
 pub mod link;

@@ -8,6 +8,8 @@ const LAN_LANE_COUNT: usize = 3;
 const INITIAL_WAN_LANE_COUNT: usize = 4;
 /// With a loss of 0.3% and a round trip of 100 ms, one CUBIC flow carries about 3 Mbit/s.
 pub const MAX_WAN_LANE_COUNT: usize = 128;
+/// Each takes two descriptors of the gateway.
+pub const MAX_FORWARDED_LANE_COUNT: usize = 16;
 /// Bounds the handshakes that one peer causes at a time.
 const MAX_LANE_STEP: usize = 16;
 /// The kernel accepts writes only while fewer bytes than this are unsent, so a completed write

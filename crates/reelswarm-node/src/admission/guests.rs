@@ -77,6 +77,7 @@ impl Admission {
                 })
                 .select_nearest(JOIN_REACHABLE_CONTACT_COUNT, is_fallback)
                 .select_nearest(JOIN_STORAGE_CONTACT_COUNT, |_, info| info.is_storage)
+                .select_gateways()
                 .collect_entries()
         })
     }

@@ -2,11 +2,13 @@
 
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::{GroupId, Invitation};
+use reelswarm_proto::version::Appended;
 use serde::{Deserialize, Serialize};
 
 use crate::data_directory::Record;
 use crate::error::{ErrorKind, NodeError};
 use crate::rpc::TokenSecret;
+use crate::transport::GatewayAccess;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Token {
@@ -16,9 +18,15 @@ pub(crate) struct Token {
     pub inviter_addresses: Vec<String>,
     pub invitation: Invitation,
     pub secret: TokenSecret,
+    #[serde(default, skip_serializing_if = "Appended::is_absent")]
+    pub gateway_access: Appended<Option<GatewayAccess>>,
 }
 
 impl Token {
+    pub fn get_gateway_access(&self) -> Option<&GatewayAccess> {
+        self.gateway_access.0.as_ref()?.as_ref()
+    }
+
     pub fn parse_argument(text: &str) -> Result<Self, NodeError> {
         Self::decode_text(text).map_err(|error| {
             let message =
@@ -43,6 +51,13 @@ mod tests {
     fn corrupt_token_is_refused() {
         let (group_id, inviter, secret) = (GroupId::from_bytes([3; 32]), DeviceId::from_bytes([1; 32]), [4; 16]);
         let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
-        fuzz_record(&Token { group_id, inviter, inviter_addresses: vec!["127.0.0.1:7400".into()], invitation, secret });
+        fuzz_record(&Token {
+            group_id,
+            inviter,
+            inviter_addresses: vec!["127.0.0.1:7400".into()],
+            invitation,
+            secret,
+            gateway_access: Appended(Some(None)),
+        });
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Services;
 use crate::replica::{NodeState, get_node_state};
+use crate::transport::ConnectivityStatus;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -35,6 +36,8 @@ pub struct NodeStatus {
     pub stored_bytes: u64,
     pub pinned_bytes: u64,
     pub quota_bytes: Option<u64>,
+    #[serde(default)]
+    pub connectivity: ConnectivityStatus,
     /// Conditions that need an operator, one sentence each.
     pub warnings: Vec<String>,
 }
@@ -42,6 +45,7 @@ pub struct NodeStatus {
 pub(super) fn build_status(services: &Services) -> NodeStatus {
     let (site, store_error) =
         (services.replica.get_group_view().own_site().to_owned(), services.copies.get_store_error());
+    let connectivity = services.transport.get_connectivity_status();
     services.replica.read_replica(|replica| {
         let (log, storage) = (replica.log(), replica.get_storage_status());
         let device = log.get_device(replica.device_id()).expect("the log contains the admission chain of the identity");
@@ -66,6 +70,7 @@ pub(super) fn build_status(services: &Services) -> NodeStatus {
             stored_bytes: storage.used_bytes,
             pinned_bytes: storage.pinned_bytes,
             quota_bytes: storage.quota_bytes,
+            connectivity,
             warnings: list_warnings(replica, store_error),
         }
     })

@@ -29,6 +29,7 @@ impl PendingChanges {
             needs_restart: list_keys(&[
                 ("site", initial.site != edited.site),
                 ("device_name", initial.device_name != edited.device_name),
+                ("gateway", initial.is_gateway != edited.is_gateway),
                 ("store_directory", initial.store_directory != edited.store_directory),
                 ("quota", initial.quota_bytes != edited.quota_bytes),
                 ("storage_role", initial.storage_role != edited.storage_role),

@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use reelswarm_log::{DeviceInfo, MAX_LABEL_BYTES, Sites};
+use reelswarm_log::{DeviceInfo, InboundAccess, MAX_LABEL_BYTES, Sites};
 use reelswarm_proto::replica::{DeviceName, Settings};
 use serde::{Deserialize, Deserializer};
 
@@ -67,6 +67,8 @@ pub struct Config {
     #[serde(default, deserialize_with = "address::deserialize_networks")]
     pub networks: Vec<IpNet>,
     pub advertise: Option<AdvertisedAddress>,
+    #[serde(default, rename = "gateway")]
+    pub is_gateway: bool,
     /// Relative to the data directory unless it is absolute.
     #[serde(default, deserialize_with = "deserialize_store_directory")]
     pub store_directory: Option<PathBuf>,
@@ -142,11 +144,23 @@ impl Config {
     fn parse_text(text: &str) -> Result<Self, String> {
         // The version is checked first, since a later one would otherwise be reported as an unknown key.
         match text.parse::<toml::Table>().ok().and_then(|table| table.get("format_version")?.as_integer()) {
-            None | Some(FORMAT_VERSION) => toml::from_str(text).map_err(|error| describe_error(text, &error)),
+            None | Some(FORMAT_VERSION) => {
+                toml::from_str(text).map_err(|error| describe_error(text, &error)).and_then(Self::check_gateway)
+            }
             Some(version) => {
                 Err(format!("it has format version {version}, expected {FORMAT_VERSION}; upgrade reelswarm"))
             }
         }
+    }
+
+    fn check_gateway(self) -> Result<Self, String> {
+        if self.is_gateway && self.advertise.is_none() {
+            return Err(
+                "gateway = true needs `advertise`, the address at which devices outside the studio reach this one"
+                    .into(),
+            );
+        }
+        Ok(self)
     }
 
     /// Returns the text of a new configuration file and its parsed form.
@@ -237,7 +251,8 @@ impl Config {
     pub(crate) fn build_device_info(&self, sites: &Sites, published: Option<&DeviceInfo>) -> DeviceInfo {
         let plan = AddressPlan::new(self, sites, published.map_or(&[], |info| &info.addresses), &[]);
         let is_storage = self.storage_role == StorageRole::Storage;
-        DeviceInfo { site: self.site.clone(), addresses: plan.published_addresses, is_storage, ..DeviceInfo::default() }
+        let access = if self.is_gateway { InboundAccess::Gateway } else { InboundAccess::Direct };
+        DeviceInfo { site: self.site.clone(), addresses: plan.published_addresses, is_storage, access }
     }
 }
 

@@ -171,6 +171,8 @@ impl Components {
 
         replica::start_maintenance(&self.replica, &self.directory, config, self.restore, tasks);
         copies::start_maintenance(&self.copies, config, self.scrub_progress, tasks);
+        let replica = self.replica.clone();
+        tasks.spawn(self.transport.clone().run_connectivity(move |access| replica.publish_access(access)));
         tasks.spawn(run_audit_writer(self.audit_log.clone()));
         tasks.spawn(run_event_writer(self.replica.clone(), self.file_events.clone()));
         tasks.spawn(run_share_monitor(self.shares.clone()));

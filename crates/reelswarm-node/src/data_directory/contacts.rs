@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{DeviceInfo, EntryError, GroupId, Log, VerifiedEntry, verify_entries};
+use reelswarm_log::{DeviceInfo, EntryError, GroupId, InboundAccess, Log, VerifiedEntry, verify_entries};
+use reelswarm_proto::connectivity::MAX_GATEWAY_COUNT;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -66,7 +67,8 @@ pub(crate) fn list_credentials(log: &Log, device_id: DeviceId) -> impl Iterator<
 /// Chooses the contacts of one device.
 pub(crate) struct ContactSelector<'a> {
     log: &'a Log,
-    /// Dialable devices by XOR distance from the owner. This order is stable while the group grows, and differs between
+    /// Dialable devices by XOR distance from the owner, those that accept no connection last.
+    /// This order is stable while the group grows, and differs between
     /// owners, which spreads the first synchronization of joiners over the group.
     candidates: Vec<(DeviceId, &'a DeviceInfo)>,
     selected_devices: BTreeSet<DeviceId>,
@@ -76,8 +78,9 @@ impl<'a> ContactSelector<'a> {
     pub fn new(log: &'a Log, owner: DeviceId) -> Self {
         let devices = log.iter_current_device_ids().filter_map(|id| Some((id, log.get_device_info(id)?)));
         let mut candidates: Vec<_> = devices.filter(|(id, info)| *id != owner && !info.addresses.is_empty()).collect();
-        candidates.sort_by_cached_key(|(id, _)| -> [u8; 32] {
-            std::array::from_fn(|index| id.as_bytes()[index] ^ owner.as_bytes()[index])
+        candidates.sort_by_cached_key(|(id, info)| -> (bool, [u8; 32]) {
+            let distance = std::array::from_fn(|index| id.as_bytes()[index] ^ owner.as_bytes()[index]);
+            (info.access == InboundAccess::Indirect, distance)
         });
         Self { log, candidates, selected_devices: BTreeSet::from([owner]) }
     }
@@ -95,6 +98,11 @@ impl<'a> ContactSelector<'a> {
         let eligible_devices = self.candidates.iter().filter(|(id, info)| is_eligible(*id, info));
         self.selected_devices.extend(eligible_devices.take(count).map(|(id, _)| *id));
         self
+    }
+
+    /// The owner may reach nothing else.
+    pub fn select_gateways(self) -> Self {
+        self.select_nearest(MAX_GATEWAY_COUNT, |_, info| info.access == InboundAccess::Gateway)
     }
 
     /// Includes the removals of the devices in each admission chain, which would otherwise appear to be current.

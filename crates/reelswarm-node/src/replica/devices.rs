@@ -1,7 +1,10 @@
 //! What the replica knows about the devices of the group.
 
+use std::sync::Arc;
+
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{Log, Role};
+use reelswarm_log::{InboundAccess, Log, Role};
+use reelswarm_proto::connectivity::Roster;
 use reelswarm_proto::replica::Replica;
 use reelswarm_proto::sync::Presence;
 
@@ -59,8 +62,16 @@ impl PeerDirectory for ReplicaHandle {
         })
     }
 
-    fn record_link_address(&self, peer: DeviceId, ip: std::net::IpAddr) {
-        self.record_location(peer, Some(ip));
+    fn record_link_address(&self, peer: DeviceId, ip: Option<std::net::IpAddr>) {
+        self.record_location(peer, ip);
+    }
+
+    fn get_roster(&self) -> Arc<Roster> {
+        self.get_group_view().get_roster()
+    }
+
+    fn get_own_access(&self) -> InboundAccess {
+        self.0.device_info.lock().access
     }
 
     fn get_site_limit(&self) -> Option<std::num::NonZeroU64> {

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU64;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{DeviceInfo, InboundAccess, Log, Sites};
+use reelswarm_proto::connectivity::Roster;
 use reelswarm_proto::replica::Replica;
 use reelswarm_proto::sync::Presence;
 
@@ -23,6 +25,7 @@ pub struct GroupView {
     sites: Sites,
     devices: BTreeMap<DeviceId, Option<DeviceInfo>>,
     visited_sites: RwLock<BTreeMap<DeviceId, String>>,
+    roster: OnceLock<Arc<Roster>>,
 }
 
 impl GroupView {
@@ -35,6 +38,7 @@ impl GroupView {
             sites: log.compute_sites(),
             visited_sites: RwLock::default(),
             devices,
+            roster: OnceLock::new(),
         }
     }
 
@@ -61,6 +65,11 @@ impl GroupView {
 
     pub fn get_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
         self.devices.get(&device_id)?.as_ref()
+    }
+
+    pub fn get_roster(&self) -> Arc<Roster> {
+        let devices = self.devices.iter().filter_map(|(id, info)| Some((*id, info.as_ref()?)));
+        self.roster.get_or_init(|| Arc::new(Roster::new(devices))).clone()
     }
 
     pub fn get_access(&self, device_id: DeviceId) -> InboundAccess {

@@ -89,6 +89,7 @@ fn select_contacts(replica: &ReplicaHandle) -> EntryList {
             .select_nearest(STORED_CONTACT_COUNT, |_, info| info.site == group.own_site())
             .select_nearest(STORED_CONTACT_COUNT, |_, info| info.is_storage)
             .select_nearest(STORED_CONTACT_COUNT, |_, _| true)
+            .select_gateways()
             .collect_entries()
     })
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_proto::connectivity::GatewayPass;
 use tokio::time::timeout;
 
 use super::messages::{GuestReply, Ping, Reply, Request};
@@ -12,7 +13,7 @@ use super::sweep::Sweeper;
 use crate::data_directory::Record;
 use crate::error::NodeError;
 use crate::replica::ReplicaHandle;
-use crate::transport::{Transport, request_as_guest};
+use crate::transport::{GatewayAccess, PeerDirectory, Transport, locate_gateways, request_as_guest};
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RpcError {
@@ -43,7 +44,7 @@ impl RpcClient {
         &self.replica
     }
 
-    /// Also reaches a removed `peer`, and one that has a link but accepts no inbound connection.
+    /// Also reaches a removed `peer`, and a current one that accepts no connection.
     pub(crate) async fn send_request<R: Request>(&self, peer: DeviceId, request: R) -> Result<R::Reply, RpcError> {
         let (addresses, payload) = (self.get_last_addresses(peer), request.into().encode());
         receive_reply::<R>(self.transport.request_as_guest(&addresses, peer, &payload)).await
@@ -59,21 +60,32 @@ impl RpcClient {
         self.transport.get_peer_version(peer)
     }
 
-    pub(super) fn get_last_addresses(&self, peer: DeviceId) -> Vec<String> {
+    /// Returns what a token needs so that its holder reaches this device through gateways, if the group has any.
+    pub(crate) fn issue_gateway_access(&self, expires_at: u64) -> Option<GatewayAccess> {
+        let gateway_ids = self.replica.get_roster().list_gateways(self.replica.device_id());
+        let mut gateways = locate_gateways(&self.replica, gateway_ids);
+        // The first one is `advertise`. The holder of a token learns no other.
+        gateways.iter_mut().for_each(|gateway| gateway.addresses.truncate(1));
+        (!gateways.is_empty())
+            .then(|| GatewayAccess { gateways, pass: GatewayPass::sign(&self.signing_key, expires_at) })
+    }
+
+    fn get_last_addresses(&self, peer: DeviceId) -> Vec<String> {
         self.replica
             .read_log(|log| log.get_last_device_info(peer).map(|info| info.addresses.clone()))
             .unwrap_or_default()
     }
 }
 
-/// As [`RpcClient::send_request`], but always on a new outbound connection. It needs no running daemon.
+/// As [`RpcClient::send_request`], but only to `addresses` or through the gateways of `access`. It needs no running daemon.
 pub(crate) async fn dial_and_request<R: Request>(
     signing_key: &SigningKey,
     peer: DeviceId,
     addresses: &[String],
+    access: Option<&GatewayAccess>,
     request: R,
 ) -> Result<R::Reply, RpcError> {
-    receive_reply::<R>(request_as_guest(signing_key, addresses, peer, &request.into().encode())).await
+    receive_reply::<R>(request_as_guest(signing_key, addresses, access, peer, &request.into().encode())).await
 }
 
 async fn receive_reply<R: Request>(exchange: impl Future<Output = io::Result<Vec<u8>>>) -> Result<R::Reply, RpcError> {

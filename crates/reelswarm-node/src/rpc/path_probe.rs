@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::messages::{PaddedMessage, QuerySourceAddress};
 use super::{Ping, RpcClient, RpcError, dial_and_request};
 use crate::data_directory::Record;
-use crate::transport::{PeerDirectory, request_as_guest};
+use crate::transport::PeerDirectory;
 
 /// Covers a TCP and a TLS handshake between any two sites.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,35 +31,35 @@ pub(crate) enum PathFault {
 }
 
 impl RpcClient {
-    /// Whether `peer` accepts a new connection.
+    /// Whether `peer` answers promptly on a new connection.
     pub(crate) async fn probe_device(&self, peer: DeviceId) -> bool {
-        self.probe_addresses(peer, &self.get_last_addresses(peer)).await
+        has_answer(self.send_request(peer, Ping)).await
     }
 
     /// Dials the configured address, which the log lacks while the device is isolated.
     pub(crate) async fn probe_own_address(&self) -> bool {
-        self.probe_addresses(self.replica().device_id(), &self.replica().get_addresses()).await
+        let (own_id, addresses) = (self.replica().device_id(), self.replica().get_addresses());
+        has_answer(dial_and_request(&self.signing_key, own_id, &addresses, None, Ping)).await
     }
 
     /// Returns the address from which `peer`, at `address`, sees a connection of this device come.
     pub(crate) async fn query_source_address(self, peer: DeviceId, address: SocketAddr) -> Option<IpAddr> {
-        dial_and_request(&self.signing_key, peer, &[address.to_string()], QuerySourceAddress).await.ok()?
-    }
-
-    async fn probe_addresses(&self, peer: DeviceId, addresses: &[String]) -> bool {
-        let result = timeout(PING_TIMEOUT, dial_and_request(&self.signing_key, peer, addresses, Ping)).await;
-        matches!(result, Ok(Ok(_) | Err(RpcError::Refused(_))))
+        dial_and_request(&self.signing_key, peer, &[address.to_string()], None, QuerySourceAddress).await.ok()?
     }
 
     pub(crate) async fn diagnose_path(&self, peer: DeviceId) -> Result<(), PathFault> {
         let addresses = &self.replica().locate_peer(peer).unwrap_or_default().addresses;
         let send_ping = |padding_bytes| async move {
             let request = PaddedMessage(Ping.into(), vec![0; padding_bytes]).encode();
-            request_as_guest(&self.signing_key, addresses, peer, &request).await
+            self.transport.request_as_guest(addresses, peer, &request).await
         };
         timeout(PING_TIMEOUT, send_ping(0)).await.map_err(|_| PathFault::Timeout)??;
         // The longer timeout keeps a path that is merely slow from being reported.
         timeout(2 * PING_TIMEOUT, send_ping(PADDING_BYTES)).await.map_err(|_| PathFault::LargePacketsDropped)??;
         Ok(())
     }
+}
+
+async fn has_answer<T>(request: impl Future<Output = Result<T, RpcError>>) -> bool {
+    matches!(timeout(PING_TIMEOUT, request).await, Ok(Ok(_) | Err(RpcError::Refused(_))))
 }

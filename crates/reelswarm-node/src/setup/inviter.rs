@@ -29,7 +29,7 @@ pub(super) async fn request_from_inviter<R: Request>(
     build_request: impl Fn() -> R,
 ) -> Result<R::Reply, RpcError> {
     let (start_time, mut policy) = (Instant::now(), RetryPolicy::default());
-    (|| dial_and_request(signing_key, token.inviter, &token.inviter_addresses, build_request()))
+    (|| dial_and_request(signing_key, token.inviter, &token.inviter_addresses, token.get_gateway_access(), build_request()))
         .retry(BACKOFF)
         .when(|error| matches!(error, RpcError::Unreachable(error) if policy.should_retry(error.kind(), start_time.elapsed())))
         .notify(|error, delay| tracing::debug!(%error, ?delay, "repeating the request to the inviting device"))

@@ -30,7 +30,9 @@ pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptio
     let (signing_key, addresses) = (&setup.signing_key, &token.inviter_addresses);
     let describe_error = |error| describe_rpc_error(error, addresses);
     let send_address = |message: Present| {
-        runtime.block_on(dial_and_request(signing_key, token.inviter, addresses, message)).map_err(describe_error)
+        runtime
+            .block_on(dial_and_request(signing_key, token.inviter, addresses, token.get_gateway_access(), message))
+            .map_err(describe_error)
     };
 
     let agreement_key = setup.agreement_key.public_key();

@@ -61,7 +61,14 @@ fn interrupted_setup_keeps_its_keys_and_can_be_repeated() {
     let derive_id = |secret| {
         let (group_id, inviter) = (GroupId::from_bytes([3; 32]), DeviceId::from_bytes([4; 32]));
         let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
-        let token = Token { group_id, inviter, inviter_addresses: Vec::new(), invitation, secret };
+        let token = Token {
+            group_id,
+            inviter,
+            inviter_addresses: Vec::new(),
+            invitation,
+            secret,
+            gateway_access: Default::default(),
+        };
         PendingSetup::begin(&directory, &options, Some(&token)).unwrap().signing_key.device_id()
     };
     assert_eq!(derive_id([1; 16]), derive_id([1; 16]));

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use bytes::Buf;
 use futures_util::{StreamExt, stream};
 use reelswarm_crypto::{DeviceId, LaneCipher};
+use reelswarm_proto::connectivity::ConnectivityMessage;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
@@ -19,7 +20,7 @@ use super::piece_queue::PieceQueue;
 use super::rate_limit::Direction;
 use super::send_queue::LaneWriter;
 use super::tls::TlsStream;
-use super::{LinkEvent, LoadedPiece, PayloadHash, Shared, SwarmEvent, callback};
+use super::{LinkEvent, LoadedPiece, PayloadHash, Shared, SwarmEvent, connectivity};
 
 /// Queued messages are joined into one write until it has this size.
 const MAX_COALESCED_BYTES: usize = 16 << 10;
@@ -85,8 +86,10 @@ async fn read_frames(
         open_payload(&mut cipher, &mut reader, kind, &mut bytes).await?;
         shared.received_bytes.messages.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         shared.rate_limiters.wait_for_message_budget(peer, bytes.len()).await;
-        if let Some(nonce) = callback::decode_request(&bytes).filter(|_| kind == FrameKind::Control) {
-            callback::answer_request(shared, peer, nonce);
+        if kind == FrameKind::Control
+            && let Some(message) = ConnectivityMessage::from_bytes(&bytes)
+        {
+            connectivity::handle_message(shared, peer, message);
             continue;
         }
         let is_delivered = match kind {

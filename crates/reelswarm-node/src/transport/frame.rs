@@ -10,7 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 1 << 20;
 /// Holds an admission chain. Anyone who can reach the port may send this much.
 pub const MAX_GUEST_REQUEST_BYTES: usize = 256 << 10;
-const MAX_GUEST_RESPONSE_BYTES: usize = 4 << 20;
+pub const MAX_GUEST_RESPONSE_BYTES: usize = 4 << 20;
 /// Leaves room for the fields that later wire versions append.
 const MAX_HANDSHAKE_BYTES: usize = 1024;
 /// Holds the most fragmented piece set of the largest file.

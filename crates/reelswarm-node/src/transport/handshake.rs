@@ -1,21 +1,19 @@
-//! Dialing, and the first frame that each side sends after the TLS handshake.
+//! The first frame that each side sends after the TLS handshake.
 //!
 //! The frame starts with the sender's wire version. A later version may only append to [`Hello`] and [`HelloReply`].
 
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_crypto::DeviceId;
+use reelswarm_proto::connectivity::{DialNonce, GatewayPass};
 use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::address_race::race_addresses;
 use super::frame::{FrameKind, read_payload, write_frame};
-use super::handshake_pacer::HandshakePacer;
-use super::tls::{TlsIdentity, TlsStream};
+use super::tls::TlsStream;
 
 /// Covers three round trips on a saturated link and one lost SYN.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,7 +31,14 @@ pub enum Hello {
     Guest,
     Upload,
     /// Answers the request with this nonce. The accepting side sends the next `Hello`.
-    Callback(LinkNonce),
+    Callback(DialNonce),
+    /// Asks a gateway for a connection to `target`. Only a device that is not current needs `pass`.
+    Forward {
+        target: DeviceId,
+        pass: Option<GatewayPass>,
+    },
+    /// From a gateway: the handshake of another device follows on the bare socket.
+    Tunnel,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,50 +68,14 @@ pub async fn read_handshake<T: DeserializeOwned>(
     postcard::from_bytes(message).map_err(io::Error::other)
 }
 
-/// Races `addresses`, and sends `hello` on the first one that proves to be `peer`.
-pub async fn connect(
-    tls: &TlsIdentity,
-    addresses: &[String],
-    peer: DeviceId,
+/// Sends `hello`, which asks for a link, and returns the peer's reply.
+pub async fn exchange_hello(
+    stream: &mut TlsStream,
     hello: Hello,
-    pacer: Option<&HandshakePacer>,
-) -> io::Result<TlsStream> {
-    let mut stream = race_addresses(tls, addresses, peer, pacer).await?;
-    write_handshake(&mut stream, hello).await?;
-    Ok(stream)
-}
-
-/// Races `addresses` only if there is no `preferred_address`, or `peer` is no longer at it.
-pub async fn dial_peer(
-    tls: &TlsIdentity,
-    preferred_address: Option<SocketAddr>,
-    addresses: &[String],
-    peer: DeviceId,
-    hello: Hello,
-    pacer: Option<&HandshakePacer>,
     on_version: impl FnOnce(u16),
-) -> io::Result<(TlsStream, HelloReply)> {
-    let preferred_addresses = Vec::from_iter(preferred_address.map(|address| address.to_string()));
-    let mut stream = match connect(tls, &preferred_addresses, peer, hello, pacer).await {
-        Ok(stream) => stream,
-        Err(_) => connect(tls, addresses, peer, hello, pacer).await?,
-    };
-    let reply = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream, on_version)).await??;
-    Ok((stream, reply))
-}
-
-/// Sends one request to `peer` without being a current device in its view. Needs no [`super::Transport`].
-/// An error after `peer` has proved its key has the kind [`io::ErrorKind::ConnectionAborted`].
-pub async fn request_as_guest(
-    signing_key: &SigningKey,
-    addresses: &[String],
-    peer: DeviceId,
-    request: &[u8],
-) -> io::Result<Vec<u8>> {
-    let stream = connect(&TlsIdentity::new(signing_key), addresses, peer, Hello::Guest, None).await?;
-    exchange_guest_frames(stream, request)
-        .await
-        .map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error))
+) -> io::Result<HelloReply> {
+    write_handshake(stream, hello).await?;
+    timeout(HANDSHAKE_TIMEOUT, read_handshake(stream, on_version)).await?
 }
 
 pub async fn exchange_guest_frames(mut stream: TlsStream, request: &[u8]) -> io::Result<Vec<u8>> {

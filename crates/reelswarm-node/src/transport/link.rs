@@ -4,26 +4,28 @@
 //! that it attached first and reads from both, so no message is lost or reordered.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_proto::link::{MAX_WAN_LANE_COUNT, count_additional_lanes};
+use reelswarm_log::InboundAccess;
+use reelswarm_proto::connectivity::{ConnectivityMessage, LinkSummary, Roster};
+use reelswarm_proto::link::{MAX_FORWARDED_LANE_COUNT, MAX_WAN_LANE_COUNT, count_additional_lanes};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::connection::{Message, WriteQueues, run_lane, run_primary};
+use super::dial::{Route, dial_device, dial_lane};
 use super::frame::FrameKind;
-use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
+use super::handshake::{Hello, HelloReply, LinkNonce, exchange_hello, write_handshake};
 use super::link_path::LinkPath;
 use super::link_state::LinkState;
 use super::piece_queue::PieceQueue;
 use super::socket::configure_lane;
 use super::tls::TlsStream;
-use super::{LinkEvent, OutgoingPiece, PeerLocation, Shared, SwarmEvent, spawn_on_event_loop};
+use super::{LinkEvent, OutgoingPiece, PeerLocation, Shared, SwarmEvent, connectivity, spawn_on_event_loop};
 
 /// A peer that lets more than this accumulate is not reading, and its link is closed.
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
@@ -40,7 +42,9 @@ pub struct Connection {
     pub stream: TlsStream,
     pub peer_nonce: LinkNonce,
     pub is_lane: bool,
+    /// Whether the peer has sent the `Hello`. After a reverse dial, that is the side that has accepted the connection.
     pub is_inbound: bool,
+    pub route: Route,
 }
 
 #[derive(Clone)]
@@ -64,6 +68,10 @@ impl LinkHandle {
         }
     }
 
+    pub fn queue_connectivity(&self, message: &ConnectivityMessage) {
+        self.queue_message(FrameKind::Control, message.to_bytes());
+    }
+
     pub fn queue_piece(&self, piece_bytes: usize, piece: Arc<dyn OutgoingPiece>) {
         let queue = if self.state.request_lanes(piece_bytes) { &self.lane_pieces } else { &self.primary_pieces };
         if queue.push_piece(piece) > MAX_QUEUE_LENGTH {
@@ -79,6 +87,24 @@ impl LinkHandle {
 /// Calls `action` with the link to `peer`, which is dialed if it does not exist.
 pub fn with_link(shared: &Arc<Shared>, peer: DeviceId, action: impl FnOnce(&LinkHandle)) {
     action(shared.links.lock().entry(peer).or_insert_with(|| spawn_link(shared, peer, true)));
+}
+
+/// Returns `None` also while the link is being dialed.
+pub fn get_open_link(shared: &Shared, peer: DeviceId) -> Option<LinkHandle> {
+    shared.links.lock().get(&peer).filter(|link| link.state.route.lock().is_some()).cloned()
+}
+
+pub fn list_open_routes(shared: &Shared) -> Vec<(DeviceId, Route)> {
+    shared.links.lock().iter().filter_map(|(peer, link)| Some((*peer, (*link.state.route.lock())?))).collect()
+}
+
+pub fn summarize_links(shared: &Shared, roster: &Roster) -> LinkSummary {
+    let mut routes = list_open_routes(shared);
+    routes.retain(|(peer, _)| roster.get_access(*peer) == InboundAccess::Direct);
+    LinkSummary {
+        direct_count: routes.iter().filter(|(_, route)| matches!(route, Route::Direct(_))).count(),
+        forwarded_count: routes.iter().filter(|(_, route)| matches!(route, Route::Forwarded(_))).count(),
+    }
 }
 
 pub fn attach_inbound(shared: &Arc<Shared>, peer: DeviceId, connection: Box<Connection>) {
@@ -106,7 +132,6 @@ fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHa
         inbound_queue,
         dials: JoinSet::new(),
         connections: JoinSet::new(),
-        lane_address: None,
         dialed_lane_count: 0,
         silent_interval_count: 0,
         idle_interval_count: 0,
@@ -137,8 +162,6 @@ struct Link {
     inbound_queue: mpsc::Receiver<Box<Connection>>,
     dials: JoinSet<Result<Box<Connection>, CloseReason>>,
     connections: JoinSet<io::Result<()>>,
-    /// The address that has won this side's dial. Only such a side opens lanes, since it may accept no inbound connections.
-    lane_address: Option<SocketAddr>,
     /// Includes the failed dials, so a peer that accepts no further lane is not dialed without end.
     dialed_lane_count: usize,
     silent_interval_count: u32,
@@ -148,10 +171,12 @@ struct Link {
 impl Link {
     async fn run(mut self, should_dial: bool) {
         if should_dial {
-            self.start_dial(false);
+            self.start_dial(None);
         }
         let Err(reason) = self.serve().await;
         let (shared, peer) = (self.shared.clone(), self.peer);
+        self.handle.state.route.lock().take();
+        connectivity::handle_disconnect(&shared, peer);
         self.connections.shutdown().await;
         match &reason {
             CloseReason::Refused => drop(shared.control_events.send(LinkEvent::Refused(peer)).await),
@@ -190,7 +215,7 @@ impl Link {
                     let error = result.map_or_else(|error| Some(error.into()), Result::err);
                     return Err(error.map_or(CloseReason::Requested, CloseReason::Failed));
                 }
-                () = state.lanes_required.notified(), if self.lane_address.is_some() && self.dials.is_empty() => self.dial_lanes(),
+                () = state.lanes_required.notified(), if self.get_lane_route().is_some() && self.dials.is_empty() => self.dial_lanes(),
                 () = state.close_requested.notified() => return Err(CloseReason::Requested),
                 _ = checks.tick() => self.check_activity()?,
             }
@@ -205,13 +230,20 @@ impl Link {
         is_same_site
     }
 
+    fn get_lane_route(&self) -> Option<Route> {
+        self.handle.state.route.lock().filter(|route| matches!(route, Route::Direct(_) | Route::Forwarded(_)))
+    }
+
     fn dial_lanes(&mut self) {
-        if self.handle.state.are_all_lanes_busy() {
+        if let Some(route) = self.get_lane_route().filter(|_| self.handle.state.are_all_lanes_busy()) {
             // One link leaves most descriptors to the others.
-            let max_count = self.shared.lane_permits.available_permits().div_ceil(4);
+            let mut max_count = self.shared.lane_permits.available_permits().div_ceil(4);
+            if matches!(route, Route::Forwarded(_)) {
+                max_count = max_count.min(MAX_FORWARDED_LANE_COUNT.saturating_sub(self.dialed_lane_count));
+            }
             let count = count_additional_lanes(self.update_site(), self.dialed_lane_count).min(max_count);
             self.dialed_lane_count += count;
-            (0..count).for_each(|_| self.start_dial(true));
+            (0..count).for_each(|_| self.start_dial(Some(route)));
         }
     }
 
@@ -223,23 +255,27 @@ impl Link {
         if self.shared.directory.is_current(self.peer) { Ok(()) } else { Err(CloseReason::Requested) }
     }
 
-    fn start_dial(&mut self, is_lane: bool) {
-        let (shared, peer, lane_address) = (self.shared.clone(), self.peer, self.lane_address);
+    /// Dials a lane by `lane_route`, or else the primary connection.
+    fn start_dial(&mut self, lane_route: Option<Route>) {
+        let (shared, peer, is_lane) = (self.shared.clone(), self.peer, lane_route.is_some());
         let hello = if is_lane { Hello::Lane(self.nonce) } else { Hello::Primary(self.nonce) };
         self.dials.spawn(async move {
             let PeerLocation { addresses, remote_site } = shared.directory.locate_peer(peer).unwrap_or_default();
-            // Lanes are not raced, and one that fails is not dialed again.
-            let paced_site = remote_site.filter(|_| !is_lane);
-            let pacer = paced_site.map(|site| shared.handshake_pacers.lock().entry(site).or_default().clone());
-            let on_version = |version| shared.record_peer_version(peer, version);
-            match dial_peer(&shared.tls, lane_address, &addresses, peer, hello, pacer.as_deref(), on_version)
-                .await
-                .map_err(CloseReason::Failed)?
-            {
-                (stream, HelloReply::Accepted(peer_nonce)) => {
-                    Ok(Box::new(Connection { stream, peer_nonce, is_lane, is_inbound: false }))
+            let result = match lane_route {
+                // A lane that fails is not dialed again, so no pacer may refuse it.
+                Some(route) => dial_lane(&shared, &addresses, peer, route).await,
+                None => {
+                    let pacer = remote_site.map(|site| shared.handshake_pacers.lock().entry(site).or_default().clone());
+                    dial_device(&shared, &addresses, peer, pacer.as_deref()).await
                 }
-                (_, HelloReply::Refused) => Err(CloseReason::Refused),
+            };
+            let (mut stream, route) = result.map_err(CloseReason::Failed)?;
+            let on_version = |version| shared.record_peer_version(peer, version);
+            match exchange_hello(&mut stream, hello, on_version).await.map_err(CloseReason::Failed)? {
+                HelloReply::Accepted(peer_nonce) => {
+                    Ok(Box::new(Connection { stream, peer_nonce, is_lane, is_inbound: false, route }))
+                }
+                HelloReply::Refused => Err(CloseReason::Refused),
             }
         });
     }
@@ -253,7 +289,8 @@ impl Link {
         if self.peer_nonce.is_none() {
             self.peer_nonce = Some(connection.peer_nonce);
             let remote_address = connection.stream.get_ref().0.socket().peer_addr().map_err(CloseReason::Failed)?;
-            self.shared.directory.record_link_address(self.peer, remote_address.ip().to_canonical());
+            let peer_ip = (!connection.route.has_gateway()).then(|| remote_address.ip().to_canonical());
+            self.shared.directory.record_link_address(self.peer, peer_ip);
             self.path = Some(LinkPath::new(remote_address, &self.list_peer_addresses()));
             let _ = self.shared.control_events.send(LinkEvent::Connected(self.peer)).await;
         } else if !is_same_link {
@@ -265,16 +302,15 @@ impl Link {
         {
             return Ok(());
         }
-        let Connection { mut stream, is_lane, is_inbound, .. } = *connection;
+        let Connection { mut stream, is_lane, is_inbound, route, .. } = *connection;
         let is_same_site = self.update_site();
         let queues = if is_lane {
             configure_lane(stream.get_ref().0.socket(), is_same_site).map_err(CloseReason::Failed)?;
             self.handle.state.lane_count.fetch_add(1, Ordering::Relaxed);
             Some(WriteQueues { messages: None, pieces: self.handle.lane_pieces.clone() })
         } else {
-            if !is_inbound {
-                self.lane_address = stream.get_ref().0.socket().peer_addr().ok();
-            }
+            let lane_route = self.get_lane_route();
+            *self.handle.state.route.lock() = lane_route.or(Some(route));
             self.primary_queues.take()
         };
         let (shared, state, peer, nonce) = (self.shared.clone(), self.handle.state.clone(), self.peer, self.nonce);

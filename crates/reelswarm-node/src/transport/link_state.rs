@@ -2,8 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
 use reelswarm_proto::link::MAX_PRIMARY_PIECE_BYTES;
 use tokio::sync::Notify;
+
+use super::dial::Route;
 
 #[derive(Default)]
 pub struct LinkState {
@@ -14,6 +17,8 @@ pub struct LinkState {
     pub has_received_keepalive: AtomicBool,
     /// Whether data has arrived since the last write.
     pub needs_keepalive: AtomicBool,
+    /// `None` until the link is open. Only a side that has dialed opens lanes, since it may accept no connection.
+    pub route: Mutex<Option<Route>>,
     pub is_same_site: AtomicBool,
     pub lane_count: AtomicUsize,
     /// The pieces that lanes are writing or reading. The receiver counts too, since it may be the only side that can dial.

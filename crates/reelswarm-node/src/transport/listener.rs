@@ -1,10 +1,11 @@
-//! Accepts connections and hands each one to a link, the guest handler or the upload handler.
+//! Accepts connections and hands each one to a link, the guest handler, the upload handler or the gateway.
 
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use reelswarm_crypto::DeviceId;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -12,12 +13,14 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+use super::dial::Route;
+use super::forwarding::grant_socket;
 use super::frame::{FrameKind, read_payload, write_frame};
 use super::handshake::{GUEST_TIMEOUT, HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, write_handshake};
 use super::link::{self, Connection};
 use super::socket::configure_socket;
 use super::tls::TlsStream;
-use super::{GuestRequest, Shared, UploadStream, spawn_on_event_loop};
+use super::{GuestRequest, Shared, UploadStream, connectivity, gateway, spawn_on_event_loop};
 use crate::accept_retry::retry_accept;
 
 /// Connections that have not proved membership yet. At the limit the oldest one is closed, so
@@ -69,14 +72,16 @@ async fn handle_connection(shared: &Arc<Shared>, socket: TcpStream) -> io::Resul
     configure_socket(&socket)?;
     let remote_address = socket.peer_addr()?;
     let (stream, peer) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
-    serve_stream(shared, stream, peer, Some(remote_address)).await
+    serve_stream(shared, stream, peer, Some(remote_address), Route::Inbound).await
 }
 
+/// `remote_address` is `None` unless a listener has accepted the connection.
 pub(super) async fn serve_stream(
     shared: &Arc<Shared>,
     mut stream: TlsStream,
     peer: DeviceId,
     remote_address: Option<SocketAddr>,
+    route: Route,
 ) -> io::Result<()> {
     let hello = read_handshake(&mut stream, |version| shared.record_peer_version(peer, version));
     match timeout(HANDSHAKE_TIMEOUT, hello).await?? {
@@ -95,16 +100,31 @@ pub(super) async fn serve_stream(
             let result = shared.uploads.try_send(UploadStream::new(shared, stream, peer));
             result.map_err(|error| io::Error::other(error.to_string()))
         }
-        Hello::Callback(nonce) => {
-            let sender = shared.pending_callbacks.lock().remove(&(peer, nonce));
-            let result = sender.and_then(|sender| sender.send(stream).ok());
-            result.ok_or_else(|| io::Error::other("no request waits for this callback"))
-        }
+        Hello::Callback(nonce) => shared.pending_requests.lock().deliver_stream(peer, nonce, stream),
+        Hello::Forward { target, pass } => gateway::handle_request(shared, stream, peer, target, pass).await,
         _ if !shared.directory.is_current(peer) => write_handshake(&mut stream, HelloReply::Refused).await,
+        Hello::Tunnel if route == Route::Tunneled => Err(io::Error::other("tunnels do not nest")),
+        Hello::Tunnel => {
+            let socket = grant_socket(stream).await?;
+            let (stream, peer) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
+            serve_tunnel(shared, stream, peer).await
+        }
         hello @ (Hello::Primary(peer_nonce) | Hello::Lane(peer_nonce)) => {
             let is_lane = matches!(hello, Hello::Lane(_));
-            link::attach_inbound(shared, peer, Box::new(Connection { stream, peer_nonce, is_lane, is_inbound: true }));
+            if remote_address.is_some() && !is_lane {
+                connectivity::record_connection(shared, peer);
+            }
+            link::attach_inbound(
+                shared,
+                peer,
+                Box::new(Connection { stream, peer_nonce, is_lane, is_inbound: true, route }),
+            );
             Ok(())
         }
     }
+}
+
+/// Boxed, because the call is recursive.
+fn serve_tunnel(shared: &Arc<Shared>, stream: TlsStream, peer: DeviceId) -> BoxFuture<'_, io::Result<()>> {
+    Box::pin(serve_stream(shared, stream, peer, None, Route::Tunneled))
 }

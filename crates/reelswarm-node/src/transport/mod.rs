@@ -2,7 +2,7 @@
 //!
 //! A *link* is everything that connects this device to one peer: a primary connection for messages
 //! and small pieces, and *lanes*, which are further connections that carry only large pieces (see `lane`).
-//! Links are dialed on demand. Delivery is ordered per link and best effort: every loss of a
+//! Links are dialed on demand, by any route that `dial` finds. Delivery is ordered per link and best effort: every loss of a
 //! message is followed by [`LinkEvent::Disconnected`].
 //!
 //! Invariant: only a device that [`PeerDirectory::is_current`] accepts gets a link. Any other
@@ -11,8 +11,12 @@
 mod address_race;
 mod callback;
 mod connection;
+mod connectivity;
+mod dial;
 mod event_loop;
+mod forwarding;
 mod frame;
+mod gateway;
 mod handshake;
 mod handshake_pacer;
 mod lane;
@@ -25,6 +29,8 @@ mod piece_queue;
 mod rate_limit;
 mod record_socket;
 mod resolver;
+#[cfg(test)]
+mod route_tests;
 mod send_queue;
 mod socket;
 #[cfg(test)]
@@ -43,16 +49,21 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, Digest, SigningKey, hash_piece};
+use reelswarm_log::InboundAccess;
+use reelswarm_proto::connectivity::Roster;
 use reelswarm_store::PooledBuffer;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
+use self::connectivity::Connectivity;
+pub use self::connectivity::ConnectivityStatus;
 pub(crate) use self::event_loop::spawn_on_event_loop;
+pub use self::forwarding::{Gateway, GatewayAccess, locate_gateways, request_as_guest};
 use self::frame::FrameKind;
 pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_REQUEST_BYTES};
-pub use self::handshake::request_as_guest;
+use self::gateway::ForwardedConnections;
 use self::handshake_pacer::HandshakePacer;
 use self::link::LinkHandle;
 pub use self::listener::ListenerHandle;
@@ -70,10 +81,18 @@ pub trait PeerDirectory: Send + Sync + 'static {
     /// Returns `None` if the site and addresses of `peer` are unknown.
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation>;
     /// Reports the address at the other end of a new link, before any event of that link.
-    fn record_link_address(&self, _peer: DeviceId, _ip: std::net::IpAddr) {}
+    /// It is `None` for a link through a gateway.
+    fn record_link_address(&self, _peer: DeviceId, _ip: Option<std::net::IpAddr>) {}
     /// Returns the limit of this device's site that applies now, in bytes per second.
     fn get_site_limit(&self) -> Option<std::num::NonZeroU64> {
         None
+    }
+    fn get_roster(&self) -> Arc<Roster> {
+        Arc::default()
+    }
+    /// Returns what this device publishes at its start.
+    fn get_own_access(&self) -> InboundAccess {
+        InboundAccess::Direct
     }
 }
 
@@ -171,10 +190,14 @@ struct ByteCounters {
 }
 
 struct Shared {
+    own_id: DeviceId,
     tls: tls::TlsIdentity,
     directory: Arc<dyn PeerDirectory>,
     links: Mutex<HashMap<DeviceId, LinkHandle>>,
-    pending_callbacks: Mutex<callback::PendingCallbacks>,
+    pending_requests: Mutex<callback::PendingRequests>,
+    connectivity: Connectivity,
+    /// They may take half of the descriptors, two each.
+    forwarded_connections: ForwardedConnections,
     /// The latest wire version of each peer that was current when it stated one, and the Unix time of that.
     peer_versions: Mutex<HashMap<DeviceId, (u16, u64)>>,
     /// By the name of each other site that was dialed.
@@ -216,15 +239,18 @@ impl Transport {
         let (swarm_events, swarm) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (upload_sender, uploads) = mpsc::channel(EVENT_QUEUE_LENGTH);
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16) as usize;
         let shared = Arc::new(Shared {
             tls: tls::TlsIdentity::new(signing_key),
+            own_id: signing_key.device_id(),
+            connectivity: Connectivity::new(signing_key.device_id(), directory.get_own_access()),
+            forwarded_connections: ForwardedConnections::new(descriptor_limit / 4),
             directory,
             links: Mutex::default(),
-            pending_callbacks: Mutex::default(),
+            pending_requests: Mutex::default(),
             peer_versions: Mutex::default(),
             handshake_pacers: Mutex::default(),
-            lane_permits: Arc::new(Semaphore::new(descriptor_limit.min(1 << 16) as usize / 4)),
+            lane_permits: Arc::new(Semaphore::new(descriptor_limit / 4)),
             write_pacer: WritePacer::default(),
             rate_limiters: RateLimiters::new(rate_limits),
             sent_bytes: ByteCounters::default(),

@@ -3,54 +3,73 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use reelswarm_log::DeviceInfo;
 use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use tokio::io::AsyncWriteExt;
 
 use super::frame::read_frame;
-use super::handshake::{Hello, HelloReply, dial_peer};
+use super::handshake::{Hello, HelloReply, exchange_hello};
 use super::*;
 
 /// Only ends a test that would otherwise hang.
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The addresses of a device are separated by commas.
 #[derive(Default)]
-struct StaticDirectory(Mutex<BTreeMap<DeviceId, String>>);
+pub(super) struct StaticDirectory {
+    /// Those of one device are separated by commas.
+    pub addresses: Mutex<BTreeMap<DeviceId, String>>,
+    pub accesses: Mutex<BTreeMap<DeviceId, InboundAccess>>,
+    pub own_access: InboundAccess,
+}
 
 impl PeerDirectory for StaticDirectory {
     fn is_current(&self, peer: DeviceId) -> bool {
-        self.0.lock().contains_key(&peer)
+        self.addresses.lock().contains_key(&peer)
     }
 
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
-        let addresses = self.0.lock().get(&peer)?.split(',').map(str::to_owned).collect();
+        let addresses = self.addresses.lock().get(&peer)?.split(',').map(str::to_owned).collect();
         Some(PeerLocation { addresses, remote_site: None })
+    }
+
+    fn get_roster(&self) -> Arc<Roster> {
+        let describe = |(&id, &access)| (id, DeviceInfo { access, ..DeviceInfo::default() });
+        let devices = Vec::from_iter(self.accesses.lock().iter().map(describe));
+        Arc::new(Roster::new(devices.iter().map(|(id, info)| (*id, info))))
+    }
+
+    fn get_own_access(&self) -> InboundAccess {
+        self.own_access
     }
 }
 
-struct Endpoint {
-    key: SigningKey,
-    id: DeviceId,
-    address: String,
+pub(super) struct Endpoint {
+    pub key: SigningKey,
+    pub id: DeviceId,
+    pub address: String,
     listener: ListenerHandle,
-    directory: Arc<StaticDirectory>,
-    transport: Transport,
-    events: TransportEvents,
+    pub directory: Arc<StaticDirectory>,
+    pub transport: Transport,
+    pub events: TransportEvents,
 }
 
 impl Endpoint {
     async fn start(seed: u64) -> Self {
+        Self::start_with_access(seed, InboundAccess::Direct).await
+    }
+
+    pub async fn start_with_access(seed: u64, own_access: InboundAccess) -> Self {
         let key = SigningKey::generate(&mut StdRng::seed_from_u64(seed));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let directory = Arc::new(StaticDirectory::default());
+        let directory = Arc::new(StaticDirectory { own_access, ..StaticDirectory::default() });
         let (transport, events) = Transport::start(&key, directory.clone(), RateLimits::default());
         let listener = transport.accept_connections(listener);
         Self { id: key.device_id(), key, address, listener, directory, transport, events }
     }
 
     fn admit(&self, other: &Self) {
-        self.directory.0.lock().insert(other.id, other.address.clone());
+        self.directory.addresses.lock().insert(other.id, other.address.clone());
     }
 
     async fn receive_message(&mut self) -> Vec<u8> {
@@ -61,7 +80,7 @@ impl Endpoint {
         }
     }
 
-    async fn wait_for_disconnect(&mut self) {
+    pub async fn wait_for_disconnect(&mut self) {
         while !matches!(self.events.control.recv().await.unwrap(), LinkEvent::Disconnected(_)) {}
     }
 }
@@ -71,6 +90,14 @@ async fn start_pair() -> (Endpoint, Endpoint) {
     first.admit(&second);
     second.admit(&first);
     (first, second)
+}
+
+/// Opens a connection of a link without the transport of `dialer`.
+async fn open_connection(dialer: &Endpoint, acceptor: &Endpoint, hello: Hello) -> tls::TlsStream {
+    let socket = tokio::net::TcpStream::connect(&acceptor.address).await.unwrap();
+    let mut stream = tls::TlsIdentity::new(&dialer.key).connect(socket, acceptor.id).await.unwrap();
+    exchange_hello(&mut stream, hello, drop).await.unwrap();
+    stream
 }
 
 struct FilledPiece(u8);
@@ -86,7 +113,7 @@ impl OutgoingPiece for FilledPiece {
 }
 
 /// Sends large pieces until one arrives on a lane, which alone computes `payload_hash`.
-async fn wait_for_lane(sender: &Endpoint, receiver: &mut Endpoint) {
+pub(super) async fn wait_for_lane(sender: &Endpoint, receiver: &mut Endpoint) {
     let deadline = Instant::now() + TEST_TIMEOUT;
     while Instant::now() < deadline {
         sender.transport.send_piece(receiver.id, 1 << 18, Arc::new(FilledPiece(0)));
@@ -120,11 +147,12 @@ async fn device_that_is_not_current_is_refused_but_may_ask_as_guest() {
     assert!(member.events.control.try_recv().is_err());
 
     let addresses = [member.address.clone()];
-    let (response, ()) = tokio::join!(request_as_guest(&outsider.key, &addresses, member.id, b"request"), async {
-        let request = member.events.guests.recv().await.unwrap();
-        assert_eq!((request.peer, request.payload.as_slice()), (outsider.id, b"request".as_slice()));
-        request.reply.send(b"response".to_vec()).unwrap();
-    });
+    let (response, ()) =
+        tokio::join!(request_as_guest(&outsider.key, &addresses, None, member.id, b"request"), async {
+            let request = member.events.guests.recv().await.unwrap();
+            assert_eq!((request.peer, request.payload.as_slice()), (outsider.id, b"request".as_slice()));
+            request.reply.send(b"response".to_vec()).unwrap();
+        });
     assert_eq!(response.unwrap(), b"response");
 }
 
@@ -132,7 +160,7 @@ async fn device_that_is_not_current_is_refused_but_may_ask_as_guest() {
 async fn other_device_at_the_expected_address_receives_nothing() {
     let (mut first, mut second) = start_pair().await;
     let absent_id = Endpoint::start(3).await.id;
-    first.directory.0.lock().insert(absent_id, second.address.clone());
+    first.directory.addresses.lock().insert(absent_id, second.address.clone());
     first.transport.send_control(absent_id, vec![1]);
     assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Disconnected(_))));
     assert!(second.events.control.try_recv().is_err());
@@ -144,7 +172,7 @@ async fn link_skips_a_silent_address_and_another_device_and_its_lanes_dial_neith
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     silent_listener.set_nonblocking(true).unwrap();
     let addresses = format!("{},{},{}", silent_listener.local_addr().unwrap(), other.address, receiver.address);
-    sender.directory.0.lock().insert(receiver.id, addresses);
+    sender.directory.addresses.lock().insert(receiver.id, addresses);
     wait_for_lane(&sender, &mut receiver).await;
     assert_eq!(silent_listener.incoming().map_while(Result::ok).count(), 1);
     assert!(other.events.control.is_empty());
@@ -216,9 +244,8 @@ async fn restarted_peer_replaces_its_stale_link() {
 #[tokio::test]
 async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
     let (mut first, second) = start_pair().await;
-    let (identity, addresses) = (tls::TlsIdentity::new(&second.key), [first.address.clone()]);
-    let _primary = dial_peer(&identity, None, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
-    let (stream, _) = dial_peer(&identity, None, &addresses, first.id, Hello::Lane([0; 8]), None, drop).await.unwrap();
+    let _primary = open_connection(&second, &first, Hello::Primary([0; 8])).await;
+    let stream = open_connection(&second, &first, Hello::Lane([0; 8])).await;
     let lane::Lane { mut socket, mut write_cipher, read_cipher } = lane::Lane::from_tls(stream).await.unwrap();
     let frames = [(FrameKind::PieceHeader, vec![7]), (FrameKind::PiecePayload, vec![7; 1 << 18])];
 
@@ -251,7 +278,7 @@ async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
 #[tokio::test]
 async fn large_pieces_reach_a_device_that_only_dials_out() {
     let (mut sender, mut receiver) = start_pair().await;
-    sender.directory.0.lock().insert(receiver.id, String::new());
+    sender.directory.addresses.lock().insert(receiver.id, String::new());
     receiver.transport.send_control(sender.id, vec![1]);
     sender.receive_message().await;
     for number in 0..20 {
@@ -271,12 +298,9 @@ async fn peer_that_never_reads_or_sends_an_oversized_frame_is_disconnected() {
 
 async fn check_peer_disconnection(should_send_frame: bool) {
     let (mut first, second) = start_pair().await;
-    let identity = tls::TlsIdentity::new(&second.key);
-    let addresses = [first.address.clone()];
-    let (mut stream, _) =
-        dial_peer(&identity, None, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
+    let mut stream = open_connection(&second, &first, Hello::Primary([0; 8])).await;
     // A message that is sent after the overflow opens a new link, whose dial must fail.
-    first.directory.0.lock().insert(second.id, String::new());
+    first.directory.addresses.lock().insert(second.id, String::new());
     assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Connected(_))));
     if should_send_frame {
         stream.write_all(&[FrameKind::Control as u8, 0xff, 0xff, 0xff]).await.unwrap();

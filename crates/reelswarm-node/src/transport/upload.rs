@@ -9,7 +9,7 @@ use reelswarm_store::PooledBuffer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::callback::open_stream;
+use super::dial::open_stream;
 use super::frame::{FrameKind, read_payload, read_piece_payload, write_frame};
 use super::handshake::Hello;
 use super::rate_limit::Direction;

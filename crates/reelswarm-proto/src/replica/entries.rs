@@ -144,6 +144,7 @@ impl Replica {
         if core.log.is_current(device_id) {
             let info = core.log.get_device_info(device_id);
             core.synchronizer.set_device(device_id, info.map(|info| info.site.as_str()));
+            core.synchronizer.set_access(device_id, info.map(|info| info.access).unwrap_or_default());
             core.synchronizer.set_storage_role(device_id, info.is_some_and(|info| info.is_storage));
             if core.log.get_machine_id(device_id).is_some() {
                 core.synchronizer.record_established_device(device_id);

@@ -41,6 +41,8 @@ const REMOTE_SEARCH_WIDTH: usize = 4;
 const SITE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+/// For a device that accepts no connection. Each of its samples may pass through a gateway, and nobody samples it.
+const MIN_INDIRECT_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// Randomly drawn peers that a device remembers. On average, as many devices have drawn any one peer.
 pub(super) const DRAWN_PEER_COUNT: usize = 8;
 
@@ -78,6 +80,7 @@ pub(super) struct Neighbours {
     next_sample_time: Option<Duration>,
     /// The peer of the latest sample, until it answers.
     sampled_peer: Option<DeviceId>,
+    should_retry_sample: bool,
 }
 
 impl Neighbours {
@@ -131,7 +134,7 @@ impl Neighbours {
             self.draws.record_outcome(false, now);
         }
         // Failed samples suggest a partition. The smaller side fails more often, so it samples faster.
-        if self.sampled_peer == Some(peer) {
+        if self.sampled_peer == Some(peer) && self.should_retry_sample {
             self.next_sample_time = self.next_sample_time.min(Some(now + RETRY_INTERVAL));
         }
     }
@@ -314,13 +317,15 @@ impl Neighbours {
     /// Periodically selects any device of the group, even one believed unreachable. This detects a healed partition.
     fn select_sample(&mut self, peers: &mut Peers, now: Duration) -> Option<DeviceId> {
         let probe = self.sampled_peer.and_then(|peer| self.unanswered_probes.get(&peer));
+        let is_direct = peers.accepts_connections(peers.get_own_device());
         let is_reply_late =
-            probe.is_some_and(|probe| now >= probe.send_time + peers.adapt_timeout(MIN_SAMPLE_INTERVAL));
+            is_direct && probe.is_some_and(|probe| now >= probe.send_time + peers.adapt_timeout(MIN_SAMPLE_INTERVAL));
         if !is_reply_late && self.next_sample_time.is_some_and(|time| now < time) {
             return None;
         }
         let interval = SITE_SAMPLE_INTERVAL * peers.count_own_site_peers() as u32;
-        let interval = interval.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+        let interval = interval
+            .clamp(if is_direct { MIN_SAMPLE_INTERVAL } else { MIN_INDIRECT_SAMPLE_INTERVAL }, MAX_SAMPLE_INTERVAL);
         let jitter_range = if self.next_sample_time.is_some() { 0.5..1.5 } else { 0.0..1.0 };
         // The first call only draws a phase, so that devices that start together do not sample together.
         self.next_sample_time.replace(now + interval.mul_f64(peers.rng.random_range(jitter_range)))?;
@@ -328,7 +333,8 @@ impl Neighbours {
         let has_remote_failure = self.sampled_peer.is_some_and(|peer| !peers.is_in_own_site(peer));
         let site = peers.get_own_site().filter(|_| has_remote_failure && interval > RETRY_INTERVAL);
         let peer = peers.sample_devices(site, 1, |peer| !self.unanswered_probes.contains_key(&peer)).pop();
-        self.sampled_peer = peer;
+        let peer = peer.filter(|peer| !is_direct || peers.accepts_connections(*peer));
+        (self.sampled_peer, self.should_retry_sample) = (peer, is_direct);
         peer
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::DeviceId;
+use reelswarm_log::InboundAccess;
 use serde::{Deserialize, Serialize};
 
 use super::message::truncate_hash;
@@ -50,6 +51,8 @@ pub(super) struct Peers {
     devices_by_site: BTreeMap<SiteId, Vec<DeviceId>>,
     /// May include this device.
     storage_devices: BTreeSet<DeviceId>,
+    /// Those that accept no connection, which may include this one.
+    indirect_devices: BTreeSet<DeviceId>,
     /// The devices that have reconciled at some time, which may include this one.
     established_devices: BTreeSet<DeviceId>,
     observations: BTreeMap<DeviceId, (Presence, Duration)>,
@@ -74,6 +77,7 @@ impl Peers {
             devices: Vec::new(),
             devices_by_site: BTreeMap::new(),
             storage_devices: BTreeSet::new(),
+            indirect_devices: BTreeSet::new(),
             established_devices: BTreeSet::new(),
             observations: BTreeMap::new(),
             ban_deadlines: BTreeMap::new(),
@@ -107,6 +111,18 @@ impl Peers {
         } else {
             self.storage_devices.remove(&device);
         }
+    }
+
+    pub fn set_access(&mut self, device: DeviceId, access: InboundAccess) {
+        if access == InboundAccess::Indirect {
+            self.indirect_devices.insert(device);
+        } else {
+            self.indirect_devices.remove(&device);
+        }
+    }
+
+    pub fn accepts_connections(&self, device: DeviceId) -> bool {
+        !self.indirect_devices.contains(&device)
     }
 
     pub fn record_established_device(&mut self, device: DeviceId) {
@@ -145,6 +161,7 @@ impl Peers {
 
     pub fn remove_device(&mut self, device: DeviceId) {
         self.storage_devices.remove(&device);
+        self.indirect_devices.remove(&device);
         let Some(site) = self.sites_by_device.remove(&device) else { return };
         self.devices.retain(|other| *other != device);
         if let Some(devices) = site.and_then(|site| self.devices_by_site.get_mut(&site)) {

@@ -1,11 +1,13 @@
 //! `status`, `list`, `versions` and `seeders`.
 
+use reelswarm_node::InboundAccess;
 use reelswarm_node::api::NodeStatus;
 use reelswarm_node::api::fleet_messages::{FleetReport, GetFleet};
 use reelswarm_node::api::messages::{FileOrder, GetStatus, ListFiles, ListSeeders, ListVersions, Seconds};
 use reelswarm_node::catalog::{FileSummary, VersionSummary};
 use reelswarm_node::get_unix_seconds;
 use reelswarm_node::text::abbreviate_id;
+use reelswarm_node::transport::ConnectivityStatus;
 use serde::Serialize;
 
 use super::CommandResult;
@@ -36,6 +38,7 @@ fn render_status(StatusReport { status, fleet }: &StatusReport) -> String {
         ("Group", status.group_name.clone()),
         ("Member", status.member.clone() + if status.is_admin { " (admin)" } else { "" }),
         ("Device", format!("{} at {}", abbreviate_id(status.device_id), status.site)),
+        ("Inbound", describe_connectivity(&status.connectivity)),
         ("Members", format!("{} with {}", status.member_count, format_count(status.device_count, "device"))),
         ("Files", status.file_count.to_string()),
         (
@@ -48,6 +51,17 @@ fn render_status(StatusReport { status, fleet }: &StatusReport) -> String {
     let notes = findings.map(|text| ("Note", text.clone()));
     let warnings = status.warnings.iter().map(|warning| ("Warning", warning.clone()));
     render_fields(fields.into_iter().chain(notes).chain(warnings))
+}
+
+fn describe_connectivity(status: &ConnectivityStatus) -> String {
+    match (status.access, status.broker_ids.len()) {
+        (InboundAccess::Direct, _) => "direct".to_owned(),
+        (InboundAccess::Indirect, 0) => "none; run `reelswarm doctor`".to_owned(),
+        (InboundAccess::Indirect, count) => format!("indirect, through {}", format_count(count, "device")),
+        (InboundAccess::Gateway, _) => {
+            format!("gateway, forwarding {}", format_count(status.forwarded_connection_count, "connection"))
+        }
+    }
 }
 
 pub async fn list_files(session: &Session, arguments: ListArguments) -> CommandResult {

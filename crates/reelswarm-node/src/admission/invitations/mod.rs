@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 use reelswarm_crypto::{DeviceId, Digest};
 use reelswarm_log::{AuthorError, Invitation, Invite, JoinRequest, Log, Role, TokenId};
 use reelswarm_proto::replica::Command;
+use reelswarm_proto::version::Appended;
 
 pub(crate) use self::table::InvitationTable;
 use self::table::{InvitationRecord, refuse_token};
@@ -121,6 +122,7 @@ impl Admission {
             inviter_addresses,
             invitation,
             secret,
+            gateway_access: Appended(Some(self.rpc.issue_gateway_access(expires_at))),
         };
         Ok(super::Invitation { token: token.encode_text(), expires_at })
     }

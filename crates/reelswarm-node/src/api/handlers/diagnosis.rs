@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 
+use super::connectivity::check_connectivity;
 use super::fleet::{check_failing_devices, list_fleet_checks};
 use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetConfigChanges, GetDiagnosis, Severity};
@@ -59,6 +60,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
             format!("this machine is in a network of site {site:?}, and exchanges pieces as one of its devices");
         Check::new("site", Severity::Ok, message)
     }));
+    checks.push(check_connectivity(&services.replica, &status.connectivity));
     checks.extend(site_checks.into_iter().flatten().chain(key_check).chain(check_pins(&services.shares)));
     checks.extend(check_space(&services.copies, &status).await);
     checks.extend(list_fleet_checks(&fleet_status));

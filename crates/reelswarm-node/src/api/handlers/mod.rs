@@ -1,6 +1,7 @@
 //! One function per route, independent of HTTP. A handler's future may be dropped at any await point.
 
 pub(super) mod automation;
+mod connectivity;
 pub(super) mod diagnosis;
 pub(super) mod fetching;
 pub(super) mod fleet;

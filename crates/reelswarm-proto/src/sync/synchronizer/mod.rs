@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, Digest};
+use reelswarm_log::InboundAccess;
 use reelswarm_log::{Charge, EntryId};
 
 pub use self::catch_up::CATCH_UP_TIMEOUT;
@@ -158,6 +159,11 @@ impl Synchronizer {
     /// Must follow [`Self::set_device`].
     pub fn set_storage_role(&mut self, device: DeviceId, is_storage: bool) {
         self.peers.set_storage_role(device, is_storage);
+    }
+
+    /// Must follow [`Self::set_device`].
+    pub fn set_access(&mut self, device: DeviceId, access: InboundAccess) {
+        self.peers.set_access(device, access);
     }
 
     /// Records that the log shows an earlier reconciliation of `device`, so that an empty database of it is a lost one.
