@@ -72,18 +72,24 @@ It ignores London's requests to coordinate, which then treat it like a sleeping 
 The first rule, "any address in another site's network", had a trap: an admin who declares 10.0.0.0/8 for London would turn all of an undeclared Paris into visitors. So the device's own site must have networks, or
 the device must have an address outside the visited site.
 
-With a holder of a 40 MB file in each site, London sent 40.4 MB to the laptop in Sydney without declared networks, and 2 kB with them.
+With a holder of a 40 MB file in each site, London sent 40.4 MB to the laptop in Sydney without declared networks, and 2 kB with them. With `8964bde` on the Sydney holder, London sent 0.7 kB, and a new file
+crossed the link once (40.5 MB) when both fetched it together.
 
 ## The Local Network permission of macOS
 
 Since macOS 15, a launch agent needs a permission to dial its own subnet, and others report that it fails with `EHOSTUNREACH`, sometimes without a prompt. No key of an agent's definition grants it. A launch daemon is exempt, but has no
 login keychain, so the agent stays the default and `service launchd-daemon` is the alternative. `doctor` warns of that error. **None of this has run on a Mac**; the code only type-checks for it.
 
+## Under faults
+
+A third of the fault test's machines have no `listen`, and change among five addresses, one more than the list holds. Partitions cover all five. The new fault is drawn last, so every seed keeps its other faults.
+Debug builds passed with 6 daemons (seed 1: 43 faults, 6 of them address changes) and with 12 (seed 2: 76 faults, 15 address changes).
+
 ## What remains
 
 - A token has the inviter's addresses at the time of `invite`. It fails if the inviter then gets a new one.
 - A device with `advertise`, or behind a NAT, never counts as a visitor.
 - A visitor's gossip neighbours are still those of its own site, and `delivery` counts its fetch under the visited one.
-- A dial could try the last successful address first, and save the 250 ms.
+- A dial could try the last successful address first and save the 250 ms, but would then have to forget Wi-Fi when the laptop docks.
 - Wireless and tunnel interfaces are classified by `netdev`. The tests have only virtual Ethernet, so that order is tested without I/O.
 - An `Info.plist` in the macOS binary, with `NSLocalNetworkUsageDescription`, might make the prompt reliable. It needs a Mac to test.

@@ -37,7 +37,7 @@ def run_scenario(world):
 
     joiner = lib.Node(world, "cy", "cy", 2)
     joiner.ns = ben.ns
-    arguments = ["join", run_command(ana, "invite", "cy")["token"], "--listen", f"{ben.ip}:26001"]
+    arguments = ["join", run_command(ana, "invite", "cy")["token"], "--port", 26001]
     exit_code, _, stderr = joiner.cli(*arguments)
     world.expect(exit_code == 2 and ben.ip in stderr and "--site" in stderr, "no site has the address", stderr)
     run_command(ana, "site", "add", "london", "--network", "10.0.0.0/8")
@@ -46,6 +46,10 @@ def run_scenario(world):
     world.expect(exit_code == 0 and '"paris"' in stdout, "the same token joins", stdout, stderr)
     with open(f"{joiner.data}/config.toml") as file:
         world.expect('site = "paris"' in file.read(), "the configuration has the selected site")
+    joiner = lib.Node(world, "di", "di", 2)
+    joiner.ns = ben.ns
+    stdout = joiner.cli("join", run_command(ana, "invite", "di")["token"], "--listen", f"{ben.ip}:26002")[1]
+    world.expect('"paris"' in stdout, "`--listen` selects the same site", stdout)
     networks = run_command(ana, "site", "remove", "paris", "--network", "192.0.2.0/24")["networks"]
     world.expect(networks == [f"{ben.ip}/32", "2001:db8::/32"], "the other networks stay", networks)
 

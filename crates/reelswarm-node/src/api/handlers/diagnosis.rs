@@ -143,7 +143,7 @@ async fn check_key_holders(shares: &Shares) -> Option<Check> {
 
 /// Dials this device at its published addresses. The handshake proves that this daemon answered, and no other program.
 async fn check_address(services: &Services) -> Check {
-    let address = services.replica.get_addresses().join(", ");
+    let address = services.replica.get_addresses().join(" or ");
     if address.is_empty() {
         let message =
             "this machine has no address in the group's networks; connect to one, or add its network to `networks`";
