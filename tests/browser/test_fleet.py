@@ -6,7 +6,7 @@ from typing import Any
 from playwright.sync_api import Locator, Page, expect
 
 from .group import Group, wait_until
-from .test_web_page import open_page, press_keys
+from .test_web_page import open_page, press_keys, replace_text
 
 
 def get_device_rows(page: Page) -> Locator:
@@ -52,3 +52,53 @@ def test_fleet_of_2000_devices_is_counted_and_searchable(group: Group, page: Pag
     page.get_by_label("Filter devices").fill("healthy suite-199")
     expect(get_device_rows(page)).to_contain_text([f"suite-{index}" for index in (199, 1991, 1993, 1995, 1997, 1999)])
     expect(get_device_rows(page)).to_have_count(6)
+
+
+def test_send_shows_the_missing_devices_until_they_verify(group: Group, page: Page) -> None:
+    alice = group.start_node("alice")
+    ben, cleo = (group.start_node(name, config=f'device_name = "<i>{name}-1"') for name in ("ben", "cleo"))
+    cleo.run_json("subscribe", str(cleo.home_directory), "--addressed")
+    wait_until(lambda: all(device["name"] for device in alice.run_json("devices")["devices"]))
+    content = group.share_file(alice, "cut.mov")
+    open_page(page, alice)
+    page.get_by_role("button", name="Send…").click()
+    page.get_by_label("separated by commas").fill("cleo, device:ben")
+    press_keys(page, "Enter")
+    expect(page.get_by_role("alert")).to_contain_text('No device matches "ben"')
+    page.get_by_label("separated by commas").fill("cleo, device:<i>ben-1")
+    press_keys(page, "Enter")
+    panel = page.get_by_role("region", name="Delivery")
+    expect(panel).to_contain_text("1 of 2 recipients verified<i>ben-1 · benLacks inbox")
+    panel.get_by_role("button", name="Show devices…").click()
+    expect(get_device_rows(page)).to_contain_text([re.compile("ben.*Lacks inbox"), re.compile("cleo.*Verified")])
+
+    ben_page = page.context.new_page()
+    open_page(ben_page, ben)
+    press_keys(ben_page, "3")
+    ben_page.get_by_role("button", name="New subscription…").click()
+    replace_text(ben_page, str(ben.home_directory))
+    ben_page.get_by_label("Inbox").check()
+    ben_page.get_by_role("button", name="Subscribe").click()
+    expect(ben_page.get_by_role("group", name="Fetch every share that is sent to this device")).to_be_visible()
+    ben_page.close()
+    expect(page.get_by_role("dialog")).to_contain_text("2 of 2 recipients verified")
+    assert (ben.home_directory / "cut.mov").read_bytes() == content
+    assert ben.run_json("subscriptions")["rules"][0]["rule"]["addressed"]
+    alice.kill_daemon()
+    expect(page.get_by_role("dialog")).to_contain_text("The daemon does not answer")
+    expect(get_device_rows(page)).to_have_count(0)
+
+
+def test_delivery_to_2000_devices_names_the_first_missing_ones(group: Group, page: Page) -> None:
+    fields = {"reason": [None], "completed_bytes": [400], "is_recipient": [True], "is_missing": [True]}
+    devices = build_devices(2000, state=["fetching"], **fields)
+    reply = {"sites": [], "recipient_count": 2000, "verified_recipient_count": 0, "devices": devices}
+    page.route("**/v1/delivery?*", lambda route: route.fulfill(json=reply))
+    alice = group.start_node("alice")
+    group.share_file(alice, "cut.mov")
+    open_page(page, alice)
+    expect(page.get_by_role("region", name="Delivery")).to_contain_text("1,995 more devices missing")
+    page.get_by_role("button", name="Show devices…").click()
+    page.get_by_role("dialog").get_by_label("Filter devices").fill("suite-1999")
+    expect(get_device_rows(page)).to_contain_text(["400 B of 1 kB"])
+    expect(get_device_rows(page)).to_have_count(1)

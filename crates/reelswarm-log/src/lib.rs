@@ -36,6 +36,7 @@ mod query;
 mod ranges;
 mod register;
 mod retractions;
+mod sends;
 mod shards;
 mod share_extensions;
 mod sites;
@@ -70,6 +71,7 @@ pub use project_files::{Audience, MAX_PRIVATE_DESCRIPTION_BYTES, MAX_PROJECT_REC
 pub use projects::{Project, ProjectAction, ProjectChange, Projects};
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
+pub use sends::Addressees;
 pub use share_extensions::{ProjectScope, Recipient, ShareExtension, wrap_extensions};
 pub use sites::{MINUTES_PER_DAY, SiteAction, SiteChange, SiteLimit, Sites, WeeklySchedule};
 pub use snapshot::{FileMatch, FileSnapshot, ProjectFile, are_names_equivalent};

@@ -28,8 +28,8 @@ pub enum ShareExtension {
     Project(ProjectScope),
     /// The name and tags of a project file, under its key.
     SealedDescription(Vec<u8>),
-    /// The sharer has sent the file to these. It gives them no key.
-    Recipients(Vec<Recipient>),
+    /// The sharer has sent the file to these. It gives them no key. The Unix time is its clock's, and no input of the index.
+    Recipients(Vec<Recipient>, u64),
 }
 
 /// A project, and the state of its roster in the view of an entry's author.
@@ -53,7 +53,7 @@ impl ShareExtension {
         encode_value(&match self {
             Self::Project(scope) => (PROJECT_TAG, encode_value(scope)),
             Self::SealedDescription(sealed) => (SEALED_DESCRIPTION_TAG, sealed.clone()),
-            Self::Recipients(recipients) => (RECIPIENTS_TAG, encode_value(recipients)),
+            Self::Recipients(recipients, sent_at) => (RECIPIENTS_TAG, encode_value(&(recipients, sent_at))),
         })
     }
 
@@ -61,7 +61,7 @@ impl ShareExtension {
         match tag {
             PROJECT_TAG => postcard::from_bytes(value).ok().map(Self::Project),
             SEALED_DESCRIPTION_TAG => Some(Self::SealedDescription(value.to_vec())),
-            RECIPIENTS_TAG => postcard::from_bytes(value).ok().map(Self::Recipients),
+            RECIPIENTS_TAG => postcard::from_bytes(value).ok().map(|(list, sent_at)| Self::Recipients(list, sent_at)),
             _ => None,
         }
     }
@@ -107,7 +107,7 @@ mod tests {
         vec![
             ShareExtension::Project(ProjectScope { project_id, change_ids: vec![EntryId::from_bytes([2; 32])] }),
             ShareExtension::SealedDescription(vec![0; 200]),
-            ShareExtension::Recipients(vec![Recipient::Site("london".into()), Recipient::Project(project_id)]),
+            ShareExtension::Recipients(vec![Recipient::Site("london".into()), Recipient::Project(project_id)], 7),
         ]
     }
 

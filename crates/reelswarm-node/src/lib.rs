@@ -15,6 +15,7 @@ pub mod config;
 pub mod copies;
 mod daemon;
 mod data_directory;
+pub mod delivery;
 pub mod error;
 pub mod file_events;
 pub mod fleet;

@@ -21,6 +21,7 @@ const LAYERS: &[&[&str]] = &[
     &["removal"],
     &["fleet", "jobs"],
     &["automation"],
+    &["delivery"],
     &["api"],
     &["daemon"],
     &["test_node"],

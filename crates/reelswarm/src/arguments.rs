@@ -10,7 +10,8 @@ use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{
-    AutomationCommand, DevicesArguments, KeyStorageArguments, KeysCommand, ServiceManager, SiteCommand,
+    AutomationCommand, DeliveryArguments, DevicesArguments, KeyStorageArguments, KeysCommand, RecipientArguments,
+    SendArguments, ServiceManager, SiteCommand,
 };
 
 const HELP_FOOTER: &str = "\
@@ -139,8 +140,10 @@ pub enum ClientCommand {
     },
     /// List the files that this device is sealing, fetching or serving
     Transfers,
-    /// Show by site how many machines have a file and how many are fetching it
-    Delivery(FileSelector),
+    /// Have the devices of the recipients fetch a file that you shared
+    Send(SendArguments),
+    /// Show which devices have verified a file, and what the others wait for
+    Delivery(DeliveryArguments),
     #[command(flatten)]
     Automation(AutomationCommand),
     /// List the devices that seed a file
@@ -381,6 +384,8 @@ pub struct ShareArguments {
     /// Make this share the next version of a file that you shared, which stays live
     #[arg(long, value_name = "FILE", value_parser = NonEmptyStringValueParser::new())]
     pub replaces: Option<String>,
+    #[command(flatten)]
+    pub to: RecipientArguments,
     #[command(flatten)]
     pub wait: WaitArguments,
 }

@@ -242,12 +242,12 @@ impl Author<'_> {
         Ok((entries, wraps))
     }
 
-    fn require_sharer(&self, file_id: FileId) -> Result<(), AuthorError> {
+    pub(super) fn require_sharer(&self, file_id: FileId) -> Result<(), AuthorError> {
         let is_sharer = Some(self.require_current()?.member_id) == self.log.get_member_id(file_id.device());
         is_sharer.then_some(()).ok_or(AuthorError::NotSharer(file_id))
     }
 
-    fn require_state(&self, file_id: FileId, expected: FileState) -> Result<(), AuthorError> {
+    pub(super) fn require_state(&self, file_id: FileId, expected: FileState) -> Result<(), AuthorError> {
         let actual = self.log.get_file_state(file_id);
         (actual == expected).then_some(()).ok_or(AuthorError::UnexpectedFileState { file_id, actual, expected })
     }

@@ -10,6 +10,7 @@ mod membership;
 mod projects;
 pub(crate) mod registers;
 mod removal;
+mod sends;
 mod sites;
 mod watches;
 mod withholding;

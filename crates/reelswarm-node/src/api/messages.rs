@@ -138,6 +138,9 @@ pub struct ShareFile {
     /// The file whose next version this share is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<String>,
+    /// As in `POST /v1/send`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recipients: Vec<String>,
     /// Bounds the wait for the catch-up that precedes the share.
     pub timeout_seconds: Option<Seconds>,
 }
@@ -427,15 +430,6 @@ pub struct RestoreFile {
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct GetDelivery {
-    pub file: String,
-    /// Replies from the index alone, with a `fetching_count` of 0.
-    #[serde(default)]
-    pub is_local: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ListAuditRecords {
     /// The `next_cursor` of the previous page.
     #[serde(default)]
@@ -584,21 +578,6 @@ pub struct JobList {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RuleList<R> {
     pub rules: Vec<RuleStatus<R>>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Delivery {
-    pub file_id: FileId,
-    pub sites: Vec<SiteDelivery>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SiteDelivery {
-    pub site: String,
-    pub device_count: usize,
-    /// Devices that have announced that they seed the file.
-    pub complete_count: usize,
-    pub fetching_count: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

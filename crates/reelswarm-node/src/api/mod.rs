@@ -5,6 +5,7 @@
 
 mod client;
 mod context;
+pub mod delivery_messages;
 mod file_stream;
 pub mod fleet_messages;
 mod handlers;
@@ -40,6 +41,7 @@ use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::copies::{Copies, Outputs};
 use crate::data_directory::{DataDirectory, describe_io_error};
+use crate::delivery::Deliveries;
 use crate::error::NodeError;
 use crate::file_events::EventLog;
 use crate::fleet::Fleet;
@@ -70,6 +72,7 @@ pub(crate) struct ApiContext {
     pub removals: Removals,
     pub cache_review: CacheReview,
     pub fleet: Fleet,
+    pub deliveries: Deliveries,
     /// As it was at the start of the daemon.
     pub config: Config,
     pub reloaded_config: watch::Receiver<Config>,
@@ -100,7 +103,9 @@ impl Deref for Services {
 pub(crate) async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let ApiContext { replica, catalog, outputs, transfers, config, .. } = &context;
     let data_directory = context.data_directory.clone();
+    let deliveries = context.deliveries.clone();
     let fetcher = SwarmFetcher {
+        record_verification: Arc::new(move |file_id| deliveries.record_own_verification(file_id)),
         replica: replica.clone(),
         catalog: catalog.clone(),
         outputs: outputs.clone(),

@@ -11,6 +11,10 @@ use crate::data_directory::describe_damaged_records;
 pub(super) fn connect_reports(services: &Arc<Services>) {
     let reference = Arc::downgrade(services);
     services.fleet.set_problem_source(Box::new(move || list_problems(reference.clone()).boxed()));
+    let reference = Arc::downgrade(services);
+    services.deliveries.set_queue_source(Box::new(move || {
+        reference.upgrade().map(|services| (services.jobs.clone(), services.automation.subscriptions.list_statuses()))
+    }));
 }
 
 /// Returns counts, since the errors themselves name paths and files.

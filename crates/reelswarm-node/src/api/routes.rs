@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Services;
 use super::context::RequestContext;
+use super::delivery_messages::{Delivery, GetDelivery, SendFile};
 use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
-    automation, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, sites, storage,
-    web_page,
+    automation, delivery, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, sites,
+    storage, web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
@@ -27,6 +28,7 @@ use crate::automation::RuleStatus;
 use crate::catalog::{FileSummary, explain_error};
 use crate::config::{PendingChanges, Subscription, Watch};
 use crate::copies::{DrainStatus, ScrubReport};
+use crate::delivery::SentFile;
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::EventPage;
 use crate::jobs::Job;
@@ -145,7 +147,8 @@ define_routes! {
     POST "/v1/sites/limit"   LimitSite        => Change<Site>,              sites::limit_site, BestEffort;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page, Local;
     GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory, Local;
-    GET  "/v1/delivery"      GetDelivery      => Delivery,                  reports::get_delivery;
+    GET  "/v1/delivery"      GetDelivery      => Delivery,                  delivery::get_delivery;
+    POST "/v1/send"          SendFile         => Change<SentFile>,          delivery::send_file, BestEffort;
     GET  "/v1/audit"         ListAuditRecords => AuditPage,                 reports::list_audit_records, Local;
     GET  "/v1/events"        ListEvents       => EventPage,                 reports::list_events, Local;
     GET  "/v1/config/changes" GetConfigChanges => PendingChanges,           diagnosis::get_config_changes, Local;

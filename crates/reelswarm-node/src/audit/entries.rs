@@ -34,7 +34,8 @@ pub(super) fn describe_change(replica: &Replica, change: &LogChange, recorded_at
                 add_record(AuditAction::Share, Some((file_id, read_entry_name(entry))), detail);
             }
             Some(Payload::Grant { file_id, .. }) if is_from_sharer(log, entry, file_id) => {
-                add_record(AuditAction::Reshare, Some((file_id, find_name(replica, change, file_id))), String::new());
+                let action = if entry.is_send() { AuditAction::Send } else { AuditAction::Reshare };
+                add_record(action, Some((file_id, find_name(replica, change, file_id))), String::new());
             }
             Some(Payload::Admit(admit)) => {
                 if let Some(detail) = describe_device(log, admit.request.device_id) {

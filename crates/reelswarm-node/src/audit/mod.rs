@@ -34,6 +34,7 @@ const MAX_PENDING_EVENT_COUNT: usize = 250_000;
 pub enum AuditAction {
     Share,
     Reshare,
+    Send,
     Retract,
     Fetch,
     Play,

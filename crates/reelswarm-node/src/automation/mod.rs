@@ -2,6 +2,7 @@
 //!
 //! Each rule is one task with one state file. A device without rules runs nothing here.
 
+mod inbox;
 mod subscription;
 mod table;
 mod version_stacks;
@@ -59,6 +60,9 @@ pub struct RuleDetails {
     pub missing_keys: Vec<SharerCount>,
     /// The matching files that a subscription does not fetch until an admin confirms them.
     pub unconfirmed_file_count: usize,
+    /// The Unix time of the oldest send that an addressed subscription receives.
+    #[serde(skip)]
+    pub min_send_time: u64,
 }
 
 /// The parts of the daemon that rules use.

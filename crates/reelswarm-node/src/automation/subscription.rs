@@ -41,6 +41,9 @@ pub(crate) struct SubscriptionState {
     retracted_numbers: BTreeMap<DeviceId, ShareRanges>,
     /// With `include_existing`, the newest job when the rule was added. No cancellation up to it concerns this rule.
     last_earlier_job_id: Option<JobId>,
+    /// With `addressed`, the Unix time of the oldest send that the rule receives.
+    #[serde(default)]
+    min_send_time: u64,
 }
 
 impl SubscriptionState {
@@ -84,9 +87,10 @@ impl Rule for Subscription {
         }
         // A configured rule may name a member who joins later. `load_state` reports that, and binds the rule then.
         state.sharer_id = self.sharer.as_ref().and_then(|sharer| catalog.resolve_member(sharer.as_str()).ok());
+        state.min_send_time = self.compute_min_send_time();
         if self.include_existing {
             state.last_earlier_job_id = context.environment.jobs.list_jobs().await?.iter().map(|job| job.job_id).max();
-        } else {
+        } else if !self.addressed {
             let filter = self.build_filter(state.sharer_id);
             state.handled_ids =
                 scan_index(catalog.replica(), move |file| file.state.is_listed() && filter(file)).await?;
@@ -169,7 +173,10 @@ impl Subscription {
         Ok(jobs)
     }
 
-    fn build_filter(&self, sharer_id: Option<MemberId>) -> impl Fn(&CatalogFile) -> bool + Send + Sync + use<> {
+    pub(super) fn build_filter(
+        &self,
+        sharer_id: Option<MemberId>,
+    ) -> impl Fn(&CatalogFile) -> bool + Send + Sync + use<> {
         let (tags, pattern) = (self.tag.as_ref().map(|list| TagFilter::new(list.as_str())), self.pattern.clone());
         move |file: &CatalogFile| {
             sharer_id.is_none_or(|expected| file.sharer == expected)
@@ -280,6 +287,7 @@ impl Subscriber<'_> {
             unconfirmed_file_count,
             sharer_id,
             missing_keys,
+            min_send_time: self.state.min_send_time,
         });
         self.context.set_error(error);
     }
@@ -380,6 +388,9 @@ impl Subscriber<'_> {
         }
         replica.read_replica(|replica| {
             let file = find_file(replica, file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
+            if !self.rule.has_required_send(replica, file_id, self.state.min_send_time) {
+                return None;
+            }
             if replica.is_delivery_unconfirmed(file_id) {
                 self.unconfirmed_ids.insert(file_id);
                 return None;

@@ -7,6 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use serde::Serialize;
+use serde_json::json;
 
 use super::{Subscription, Watch};
 use crate::error::{ErrorKind, NodeError};
@@ -31,7 +32,10 @@ impl RuleDefinition for Subscription {
     }
 
     fn get_identity(&self) -> impl Serialize {
-        (&self.tag, &self.sharer, &self.pattern)
+        // A filter of a later release appears only if it is set, so that the IDs of existing rules stay.
+        let mut identity = vec![json!(self.tag), json!(self.sharer), json!(self.pattern)];
+        identity.extend(self.addressed.then(|| json!("addressed")));
+        identity
     }
 }
 

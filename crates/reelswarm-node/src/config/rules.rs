@@ -27,6 +27,9 @@ pub struct Subscription {
     /// Also fetches the files that are listed when the rule first runs.
     #[serde(default)]
     pub include_existing: bool,
+    /// Fetches only what is sent to this device. Earlier releases refuse the key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub addressed: bool,
 }
 
 /// Shares each file and subdirectory of `directory` once it has stopped changing.

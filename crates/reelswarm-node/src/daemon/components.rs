@@ -13,6 +13,7 @@ use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::copies::{self, Copies, CopyTasks, Outputs, ScrubProgress, run_deletions};
 use crate::data_directory::{DataDirectory, DeviceIdentity, RestoreReport};
+use crate::delivery::Deliveries;
 use crate::error::NodeError;
 use crate::file_events::{EventLog, flush_events, run_event_writer};
 use crate::fleet::Fleet;
@@ -45,6 +46,7 @@ pub(crate) struct Components {
     pub removals: Removals,
     pub cache_review: CacheReview,
     pub fleet: Fleet,
+    pub deliveries: Deliveries,
     restore: RestoreReport,
     scrub_progress: ScrubProgress,
 }
@@ -74,6 +76,7 @@ impl Components {
             seal_journals,
             invitations,
             file_events,
+            verifications,
             restore,
             is_database_empty,
         } = load_state(directory, identity, config)?;
@@ -118,6 +121,7 @@ impl Components {
         let inventories = removals.inventories().clone();
         let erasure = ErasureChecker::new(replica.clone(), copies.clone(), inventories.clone(), witnesses.clone());
         let fleet = Fleet::new(rpc.clone(), transport.clone(), copies.clone(), inventories, erasure, directory);
+        let deliveries = Deliveries::new(rpc.clone(), catalog.clone(), transfers.clone(), verifications);
         let components = Self {
             directory: directory.clone(),
             replica,
@@ -135,6 +139,7 @@ impl Components {
             removals,
             cache_review,
             fleet,
+            deliveries,
             restore,
             scrub_progress,
         };
@@ -166,6 +171,7 @@ impl Components {
         self.witnesses.add_handlers(&mut router);
         self.removals.add_handlers(&mut router);
         self.fleet.add_handlers(&mut router);
+        self.deliveries.add_handlers(&mut router);
         tasks.spawn(router.serve_requests(requests.guests));
         self.start_stream_tasks(requests.streams, tasks);
 
@@ -173,6 +179,7 @@ impl Components {
         copies::start_maintenance(&self.copies, config, self.scrub_progress, tasks);
         let replica = self.replica.clone();
         tasks.spawn(self.transport.clone().run_connectivity(move |access| replica.publish_access(access)));
+        self.deliveries.start_tasks(tasks);
         tasks.spawn(run_audit_writer(self.audit_log.clone()));
         tasks.spawn(run_event_writer(self.replica.clone(), self.file_events.clone()));
         tasks.spawn(run_share_monitor(self.shares.clone()));
@@ -224,6 +231,7 @@ impl Components {
             removals: self.removals.clone(),
             cache_review: self.cache_review.clone(),
             fleet: self.fleet.clone(),
+            deliveries: self.deliveries.clone(),
             config,
             reloaded_config,
         }
@@ -233,6 +241,7 @@ impl Components {
     pub async fn flush_final_records(&self) {
         self.shares.record_outcomes();
         self.audit_log.flush_records().await;
+        self.deliveries.flush_records().await;
         if let Err(error) = flush_events(&self.replica, &self.file_events).await {
             tracing::warn!(%error, "cannot write the last events");
         }

@@ -15,6 +15,7 @@ use crate::copies::{ChangeTimes, Outputs, ScrubProgress, convert_usage};
 use crate::data_directory::{
     DataDirectory, DatabaseGeneration, DeviceIdentity, RestoreReport, detect_restore, record_store_volume,
 };
+use crate::delivery::VerificationTable;
 use crate::error::NodeError;
 use crate::file_events::EventLog;
 use crate::replica::{
@@ -37,6 +38,7 @@ pub(super) struct LoadedState {
     pub seal_journals: StoredJournals,
     pub invitations: InvitationTable,
     pub file_events: EventLog,
+    pub verifications: VerificationTable,
     pub restore: RestoreReport,
     /// The log has to be rebuilt from other devices.
     pub is_database_empty: bool,
@@ -61,6 +63,7 @@ pub(super) fn load_state(
     let (invitations, scrub_progress) = (InvitationTable::load(&local_records)?, ScrubProgress::load(&local_records)?);
     let mut failed_shares = FailedShareTable::load(&local_records)?;
     let file_events = EventLog::load(&local_records, directory, restore.generation);
+    let verifications = VerificationTable::load(device_id, &local_records);
     let describe_copy =
         |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo { file_id, size_bytes, is_committed };
     let mut change_times = ChangeTimes::load(&local_records);
@@ -106,6 +109,7 @@ pub(super) fn load_state(
         seal_journals,
         invitations,
         file_events,
+        verifications,
         restore,
         is_database_empty,
     })

@@ -13,7 +13,7 @@ use reelswarm_media::{compute_media_fingerprint, write_mhl_manifest};
 use reelswarm_store::{Source, StreamReader, set_modified_time, sync_parent_directory};
 use tokio_util::sync::CancellationToken;
 
-use super::{Job, get_output_directory};
+use super::{Job, JobState, get_output_directory};
 use crate::audit::{AuditAction, AuditLog};
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, FileLookup, explain_error};
@@ -89,6 +89,8 @@ pub(crate) struct SwarmFetcher {
     pub(crate) audit_log: Arc<AuditLog>,
     pub(crate) file_events: Arc<EventLog>,
     pub(crate) transfers: Transfers,
+    /// Called for each job that completes with the whole file.
+    pub(crate) record_verification: Arc<dyn Fn(FileId) + Send + Sync>,
 }
 
 impl Fetcher for SwarmFetcher {
@@ -167,6 +169,9 @@ impl Fetcher for SwarmFetcher {
 
     fn report_outcome(&self, job: &Job) {
         record_fetch(&self.catalog, &self.file_events, job.file_id, &job.path, job.reason.clone());
+        if job.state == JobState::Completed && job.include.is_empty() {
+            (self.record_verification)(job.file_id);
+        }
     }
 
     fn is_retracted(&self, file_id: FileId) -> bool {

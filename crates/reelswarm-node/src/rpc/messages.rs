@@ -13,7 +13,7 @@ use reelswarm_log::{Invitation, JoinRequest, TokenId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::payloads::{HealthReport, InventoryPage, WitnessAnswer, WitnessQuery};
+use super::payloads::{DeliveryStatus, HealthReport, InventoryPage, WitnessAnswer, WitnessQuery};
 use crate::data_directory::{EntryList, Record};
 use crate::error::NodeError;
 
@@ -113,6 +113,8 @@ define_messages! {
     FindSite(request: FindSite),
     QueryPins(request: QueryPins),
     QuerySourceAddress,
+    QueryDelivery(request: QueryDelivery),
+    ReportDeliveries(request: ReportDeliveries),
 }
 
 impl Record for GuestMessage {
@@ -286,6 +288,26 @@ impl Request for QueryWitness {
     type Reply = WitnessAnswer;
     const REPLY_TYPE_NAME: &'static str = "witness-reply";
     const ACCESS: Access = Access::CurrentDevice("only current devices exchange their records");
+}
+
+/// Asks how far the receiver has got with a file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryDelivery(pub FileId);
+
+impl Request for QueryDelivery {
+    /// `None` if it has not fetched the file, and knows of no send to it.
+    type Reply = Option<DeliveryStatus>;
+    const ACCESS: Access = Access::CurrentDevice("only current devices exchange the state of a delivery");
+    const TIMEOUT: Option<Duration> = Some(CONGESTED_TIMEOUT);
+}
+
+/// The sender has verified an output of each of these files, which the receiver has shared.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportDeliveries(pub Vec<FileId>);
+
+impl Request for ReportDeliveries {
+    type Reply = ();
+    const ACCESS: Access = QueryDelivery::ACCESS;
 }
 
 /// The first message of a stream between current devices, which concerns retracted files.

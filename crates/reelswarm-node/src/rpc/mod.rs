@@ -14,13 +14,14 @@ mod sweep;
 
 pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
 pub(crate) use self::messages::{
-    AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryHealth, QueryInventory, QueryPins,
-    QueryReinstatement, QueryWitness, ReportInventory, Request, RetentionRequest, TokenSecret,
+    AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryDelivery, QueryHealth,
+    QueryInventory, QueryPins, QueryReinstatement, QueryWitness, ReportDeliveries, ReportInventory, Request,
+    RetentionRequest, TokenSecret,
 };
 #[cfg(test)]
 pub(crate) use self::messages::{GuestMessage, GuestReply, Reply};
 pub(crate) use self::path_probe::PathFault;
-pub use self::payloads::Backlog;
+pub use self::payloads::{Backlog, DeliveryState, DeliveryStatus};
 pub(crate) use self::payloads::{
     DeviceReport, HealthReport, InventoryItem, InventoryPage, StorageReport, WitnessAnswer, WitnessQuery,
     WitnessedRetraction,

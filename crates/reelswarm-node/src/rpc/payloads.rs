@@ -100,3 +100,38 @@ pub struct Backlog {
     pub move_file_count: u64,
     pub move_bytes: u64,
 }
+
+/// In the order in which devices are listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeliveryState {
+    Failed,
+    LacksKey,
+    LacksInbox,
+    /// The device runs a release that cannot report.
+    Unsupported,
+    Unknown,
+    Queued,
+    Fetching,
+    /// The device has reported that it published a verified output of the whole file.
+    Verified,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeliveryStatus {
+    pub state: DeliveryState,
+    /// It goes to other members, so it has no path and no name of a file.
+    pub reason: Option<String>,
+    /// While the device is fetching.
+    pub completed_bytes: Option<u64>,
+}
+
+impl DeliveryStatus {
+    pub(crate) fn new(state: DeliveryState) -> Self {
+        Self { state, reason: None, completed_bytes: None }
+    }
+
+    pub(crate) fn with_reason(state: DeliveryState, reason: &str) -> Self {
+        Self { reason: Some(reason.to_owned()), ..Self::new(state) }
+    }
+}

@@ -45,6 +45,7 @@ impl Shares {
                 }
             };
             let mut status = ShareStatus {
+                recipient_count: None,
                 file_id,
                 state,
                 reason,

@@ -31,6 +31,9 @@ pub struct ShareStatus {
     pub unreachable_holders: Vec<UnreachableHolder>,
     /// The whole group runs on one machine, so each device counts as a copy.
     pub is_single_machine: bool,
+    /// Present only in the reply that starts a share with recipients.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recipient_count: Option<usize>,
     /// The metadata that the share lacks, and a fork of its versions. Present only in the reply that starts the share.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,

@@ -54,6 +54,12 @@ pub enum Command {
     Reshare(FileId),
     /// Reshares as many of the first files as suit one write, and returns [`CommandOutput::ResharedCount`].
     ReshareBatch(Vec<FileId>),
+    /// Names recipients of a file, and gives them no key.
+    Send {
+        file_id: FileId,
+        recipients: Vec<reelswarm_log::Recipient>,
+        sent_at_unix_seconds: u64,
+    },
     /// Announces the copy, after fetching it with [`Action::FetchCopy`] if necessary. Succeeds once the intent is on
     /// disk; [`LocalCopy::is_complete`](super::LocalCopy) reports the end of the fetch.
     Seed(FileId),

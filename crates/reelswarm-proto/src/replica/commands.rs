@@ -105,6 +105,9 @@ impl Replica {
             Command::RetractAll(file_ids) => self.retract_files(&file_ids)?,
             Command::Reshare(file_id) => author.grant_file(file_id, &mut self.rng)?,
             Command::ReshareBatch(file_ids) => return self.reshare_files(&file_ids),
+            Command::Send { file_id, recipients, sent_at_unix_seconds } => {
+                author.send_file(file_id, &recipients, sent_at_unix_seconds)?
+            }
             Command::Seed(file_id) => {
                 self.require_state(file_id, |state| state == FileState::Live)?;
                 self.durability.copies.seed_file(file_id, self.core.get_context())?;

@@ -75,7 +75,7 @@ impl WithheldKeys {
             match entry.kind() {
                 // The later files of this run follow the offer, so they omit the same devices.
                 EntryKind::Offer => Some(ShareRange { last: u32::MAX, ..range }),
-                EntryKind::Share | EntryKind::Grant => Some(range),
+                EntryKind::Share | EntryKind::Grant if !entry.is_send() => Some(range),
                 _ => None,
             }
         }));
@@ -92,7 +92,8 @@ impl WithheldKeys {
 
     /// Call it with the `entries` of each command.
     pub fn record_offline_files(&mut self, entries: &[VerifiedEntry], core: &Core) {
-        let has_wraps = |entry: &&VerifiedEntry| matches!(entry.kind(), EntryKind::Share | EntryKind::Grant);
+        let has_wraps =
+            |entry: &&VerifiedEntry| matches!(entry.kind(), EntryKind::Share | EntryKind::Grant) && !entry.is_send();
         for entry in entries.iter().filter(has_wraps).filter(|_| core.synchronizer.get_state() != SyncState::Ready) {
             self.offline_files.extend(entry.file_id());
             self.has_changed_offline_files = true;

@@ -34,6 +34,9 @@ pub enum AutomationCommand {
         /// Also fetch the matching files that are listed now
         #[arg(long)]
         include_existing: bool,
+        /// Only what is sent to this device, from 7 days ago on
+        #[arg(long)]
+        addressed: bool,
     },
     /// List the subscriptions
     Subscriptions,
@@ -90,8 +93,8 @@ fn parse_text<T: TryFrom<String, Error = String>>(text: &str) -> Result<T, Strin
 
 pub async fn run_command(session: &Session, command: AutomationCommand) -> CommandResult {
     match command {
-        AutomationCommand::Subscribe { directory, tag, sharer, pattern, priority, include_existing } => {
-            let rule = Subscription { directory, tag, sharer, pattern, priority, include_existing };
+        AutomationCommand::Subscribe { directory, tag, sharer, pattern, priority, include_existing, addressed } => {
+            let rule = Subscription { directory, tag, sharer, pattern, priority, include_existing, addressed };
             let hint = "`reelswarm jobs` shows what it fetches.";
             session.print_reply(rule, |status| format!("Subscription {} is active. {hint}", status.rule_id)).await
         }
@@ -145,6 +148,7 @@ pub fn describe_subscription(rule: &Subscription) -> [String; 2] {
     let mut options = Vec::from_iter(rule.tag.as_ref().map(|tag| format!("tag {tag}")));
     options.extend(rule.sharer.as_ref().map(|sharer| format!("sharer {sharer}")));
     options.extend(rule.pattern.as_ref().map(|pattern| format!("pattern {pattern}")));
+    options.extend(rule.addressed.then(|| "addressed".to_owned()));
     options.push(format!("priority {}", rule.priority));
     [rule.directory.display().to_string(), options.join(", ")]
 }

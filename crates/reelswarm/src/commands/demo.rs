@@ -89,6 +89,7 @@ async fn deliver_file(nodes: &[DemoNode], path: LocalPath) -> Result<DemoReport,
     let sharer = &nodes[0].client;
     let start_time = Instant::now();
     let request = ShareFile {
+        recipients: Vec::new(),
         path,
         name: None,
         tags: Vec::new(),

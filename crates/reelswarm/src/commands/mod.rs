@@ -2,6 +2,7 @@
 
 mod automation;
 mod bulk_invitation;
+mod delivery;
 mod demo;
 mod demo_group;
 mod devices;
@@ -29,6 +30,7 @@ use reelswarm_node::api::messages::Seconds;
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
 pub use self::automation::AutomationCommand;
+pub use self::delivery::{DeliveryArguments, RecipientArguments, SendArguments};
 pub use self::devices::DevicesArguments;
 pub use self::installation::ServiceManager;
 pub use self::keys::{KeyStorageArguments, KeysCommand};
@@ -112,7 +114,8 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Jobs { command: None } => fetching::list_jobs(session).await,
         ClientCommand::Jobs { command: Some(command) } => fetching::update_job(session, command).await,
         ClientCommand::Transfers => fetching::list_transfers(session).await,
-        ClientCommand::Delivery(selector) => reports::print_delivery(session, selector.file).await,
+        ClientCommand::Send(arguments) => delivery::send_file(session, arguments).await,
+        ClientCommand::Delivery(arguments) => delivery::print_delivery(session, arguments).await,
         ClientCommand::Automation(command) => automation::run_command(session, command).await,
         ClientCommand::Seeders { selector, probe } => queries::list_seeders(session, selector.file, probe).await,
         ClientCommand::Seed { selector, timeout } => storage::seed_file(session, selector.file, timeout).await,

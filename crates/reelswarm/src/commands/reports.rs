@@ -1,13 +1,11 @@
-//! `delivery`, `audit`, `metrics` and `doctor`.
+//! `audit`, `metrics` and `doctor`.
 
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use reelswarm_node::api::Client;
-use reelswarm_node::api::messages::{
-    Check, Diagnosis, GetDelivery, GetDiagnosis, GetMetrics, ListAuditRecords, Seconds, Severity,
-};
+use reelswarm_node::api::messages::{Check, Diagnosis, GetDiagnosis, GetMetrics, ListAuditRecords, Seconds, Severity};
 use reelswarm_node::audit::AuditRecord;
 use reelswarm_node::config::Config;
 use reelswarm_node::text::abbreviate_id;
@@ -23,18 +21,6 @@ use crate::session::Session;
 /// Twice the duration of the daemon's network probes, if 2,000 devices sleep.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(60);
 const CONFIG_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
-
-pub async fn print_delivery(session: &Session, file: String) -> CommandResult {
-    let delivery = session.client.send_request(GetDelivery { file, is_local: false }).await?;
-    session.format.print_result(&delivery, |delivery| {
-        let rows = delivery.sites.iter().map(|site| {
-            let counts = [site.complete_count, site.fetching_count, site.device_count];
-            let [complete, fetching, devices] = counts.map(|count| count.to_string());
-            [site.site.clone(), complete, fetching, devices]
-        });
-        render_table(["SITE", "COMPLETE", "FETCHING", "DEVICES"], rows, "No sites.")
-    })
-}
 
 pub async fn print_metrics(session: &Session) -> CommandResult {
     session.print_reply(GetMetrics {}, |metrics| metrics.text.trim_end().to_owned()).await

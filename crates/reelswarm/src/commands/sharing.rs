@@ -20,10 +20,18 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECTION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
-    let ShareArguments { path, name, tags, copies, follow_links, replaces, wait } = arguments;
+    let ShareArguments { path, name, tags, copies, follow_links, replaces, to, wait } = arguments;
     let start_time = Instant::now();
-    let request =
-        ShareFile { path, name, tags, copy_count: copies, follow_links, replaces, timeout_seconds: wait.timeout };
+    let request = ShareFile {
+        path,
+        name,
+        tags,
+        copy_count: copies,
+        follow_links,
+        replaces,
+        recipients: to.recipients,
+        timeout_seconds: wait.timeout,
+    };
     let mut status = session.client.send_request(request).await?;
     print_warnings(&status.warnings);
     let short_id = abbreviate_id(status.file_id);
@@ -38,7 +46,7 @@ pub async fn share_file(session: &Session, arguments: ShareArguments) -> Command
             );
             Failure::with_partial_result(NodeError::new(error.kind, message), &status)
         })?;
-        status = ShareStatus { warnings: status.warnings, ..settled_status };
+        status = ShareStatus { warnings: status.warnings, recipient_count: status.recipient_count, ..settled_status };
     }
     let reason = status.reason.as_deref().unwrap_or_default();
     let error = match status.state {
@@ -106,6 +114,7 @@ fn render_share_status(status: &ShareStatus) -> String {
     let mut fields = vec![("File", status.file_id.to_string()), ("State", format_variant(status.state))];
     fields.extend(status.reason.clone().map(|reason| ("Reason", reason)));
     fields.push(("Copies", format!("{copy_count} pinned, {} required", status.required_copy_count)));
+    fields.extend(status.recipient_count.map(|count| ("Sent to", format_count(count, "recipient"))));
     if copy_count > 0 {
         let sites: Vec<_> = status.copies_by_site.iter().map(|(site, count)| format!("{site} ({count})")).collect();
         fields.push(("Sites", sites.join(", ")));

@@ -13,6 +13,7 @@ use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs,
 use crate::api::{PublicationTicket, Services};
 use crate::catalog::{Catalog, FileLookup, FileVersions, explain_error};
 use crate::data_directory::ExpectedVolume;
+use crate::delivery::ForegroundFetch;
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::{EventLog, record_fetch};
 use crate::jobs::{Fetcher, Job, JobRequest, JobState, derive_output_name, get_expected_content, write_manifest};
@@ -36,6 +37,7 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
         file_events: services.file_events.clone(),
         file_id,
         path: path.clone(),
+        delivery: request.include.is_empty().then(|| services.deliveries.begin_foreground_fetch(file_id)),
     });
     let result =
         write_output(services, file_id, &mut event, FetchFile { path: path.clone(), ..request }, volume, ticket).await;
@@ -53,10 +55,13 @@ struct FetchEvent {
     file_events: Arc<EventLog>,
     file_id: FileId,
     path: LocalPath,
+    /// `None` for a fetch of some items.
+    delivery: Option<ForegroundFetch>,
 }
 
 impl FetchEvent {
     fn record_outcome(self, error: Option<&NodeError>) {
+        self.delivery.into_iter().for_each(|fetch| fetch.record_outcome(error));
         let failure = error.map(|error| explain_error(&self.catalog, error.clone()).message);
         record_fetch(&self.catalog, &self.file_events, self.file_id, &self.path, failure);
     }

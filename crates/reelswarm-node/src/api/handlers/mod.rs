@@ -2,6 +2,7 @@
 
 pub(super) mod automation;
 mod connectivity;
+pub(super) mod delivery;
 pub(super) mod diagnosis;
 pub(super) mod fetching;
 pub(super) mod fleet;

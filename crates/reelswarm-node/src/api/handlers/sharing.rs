@@ -9,6 +9,7 @@ use crate::api::messages::{DismissShare, FileReference, GetShareStatus, ListShar
 use crate::catalog::FileVersions;
 use crate::error::NodeError;
 use crate::sharing::{ShareState, ShareStatus};
+use crate::text::abbreviate_id;
 use crate::transfer::ShareOptions;
 
 pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result<ShareStatus, NodeError> {
@@ -20,6 +21,14 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
         Some(selector) => Some(services.resolve_with(|| versions.resolve_replaced(selector)).await?),
         None => None,
     };
+    let recipients = match &request.recipients[..] {
+        [] => None,
+        selectors => {
+            let own_id = services.replica.device_id();
+            let audience = services.replica.read_log(|log| log.select_audience(own_id, None, replaced_id))?;
+            Some(services.deliveries.resolve_recipients(selectors, audience, own_id).await?)
+        }
+    };
     let options = ShareOptions {
         path: request.path.to_path_buf(),
         name: request.name,
@@ -30,8 +39,19 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
         origin: None,
     };
     let (file_id, mut warnings) = services.transfers.start_share(options).await?;
+    let mut recipient_count = None;
+    if let Some(recipients) = recipients {
+        let sent_file = services.deliveries.send_file(file_id, recipients).await.map_err(|error| {
+            NodeError::new(
+                error.kind,
+                format!("share {} has started, but is not sent: {error}", abbreviate_id(file_id)),
+            )
+        })?;
+        warnings.extend(sent_file.warnings);
+        recipient_count = Some(sent_file.recipient_count);
+    }
     warnings.extend(replaced_id.and_then(|_| versions.check_latest(file_id)));
-    Ok(ShareStatus { warnings, ..services.shares.get_share_status(file_id)? })
+    Ok(ShareStatus { warnings, recipient_count, ..services.shares.get_share_status(file_id)? })
 }
 
 pub async fn get_share_status(services: &RequestContext, request: GetShareStatus) -> Result<ShareStatus, NodeError> {

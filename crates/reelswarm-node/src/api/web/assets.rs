@@ -32,6 +32,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/status.js",
     "/scripts/throughput-plot.js",
     "/scripts/views/copy-check.js",
+    "/scripts/views/delivery.js",
     "/scripts/views/device-list.js",
     "/scripts/views/file-access.js",
     "/scripts/views/file-details.js",

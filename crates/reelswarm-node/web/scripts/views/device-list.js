@@ -10,7 +10,7 @@ export function formatStateCounts(devices) {
   return groups.map(([state, { length }]) => `${length.toLocaleString("en")} ${formatState(state)}`).join(" · ");
 }
 
-function formatState(state) {
+export function formatState(state) {
   return state.replace("_", " ");
 }
 

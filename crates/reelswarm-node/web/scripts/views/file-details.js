@@ -1,4 +1,4 @@
-// The panel of the selected file: commands, versions, durability and delivery by site.
+// The panel of the selected file: commands, versions, durability and delivery.
 
 import { coalesceCalls, getJson } from "../api.js";
 import { openContentsDialog } from "../contents.js";
@@ -17,6 +17,7 @@ import {
   createProgressBar,
   createTags,
 } from "../widgets.js";
+import { renderRecipients } from "./delivery.js";
 import { renderReplacementNotice, renderVersions } from "./file-versions.js";
 
 /** `GET /v1/delivery` queries other devices, so only the sharer's page sends it, and not at every poll. */
@@ -50,7 +51,7 @@ const loadLocalDelivery = coalesceCalls(async () => {
 const loadDelivery = coalesceCalls(async () => {
   if (!selection.access?.is_own || performance.now() - lastDeliveryTimeMs < MIN_DELIVERY_INTERVAL_MS) return;
   lastDeliveryTimeMs = performance.now();
-  await loadSection("delivery", "delivery");
+  await loadSection("delivery", "delivery", "file", { is_poll: true });
 });
 
 /** `file` is an element of `GET /v1/files`, or undefined. */
@@ -89,10 +90,10 @@ function canFetch(version) {
   return !version.is_unconfirmed && !state.status.is_removed;
 }
 
-async function loadSection(field, route, parameterName = "file") {
+async function loadSection(field, route, parameterName = "file", parameters = {}) {
   const target = selection;
   if (!target.file) return;
-  target[field] = await getJson(route, { [parameterName]: target.file.file_id }).catch((error) => error);
+  target[field] = await getJson(route, { [parameterName]: target.file.file_id, ...parameters }).catch((error) => error);
   renderDetails();
 }
 
@@ -108,7 +109,11 @@ function renderDetails() {
     renderSummary(selection, canShare),
     renderSection("Versions", stack, ({ versions }) => renderVersions(file, versions, { canShare, canFetch })),
     renderSection("Pinned copies", durability, renderDurability),
-    canShare && renderSection("Delivery", delivery, ({ sites }) => sites.map(renderSiteDelivery)),
+    canShare &&
+      renderSection("Delivery", delivery, (reply) => [
+        renderRecipients(file, reply),
+        reply.sites.map(renderSiteDelivery),
+      ]),
   );
 }
 

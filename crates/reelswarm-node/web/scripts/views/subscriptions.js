@@ -25,11 +25,12 @@ const SUBSCRIPTIONS = {
   title: "Subscriptions",
   icon: "subscriptions",
   explanation: "A subscription fetches every matching share into a directory, and never overwrites a file.",
-  describeRule: ({ pattern, tag, sharer }, isSharerRemoved) => [
+  describeRule: ({ pattern, tag, sharer, addressed }, isSharerRemoved) => [
     "Fetch",
     pattern ?? "every share",
     tag && `tagged ${tag}`,
     sharer && `from ${formatSharer(sharer, isSharerRemoved)}`,
+    addressed && "that is sent to this device",
   ],
 };
 const WATCHES = {
@@ -121,13 +122,19 @@ function readOptionalText(input) {
 function openSubscriptionDialog() {
   const tagInput = createInput({ placeholder: "Any tag" });
   const sharerInput = createInput({ placeholder: "Any member" });
+  const addressedInput = createInput({ type: "checkbox" });
   openRuleDialog({
     kind: SUBSCRIPTIONS,
     title: "New subscription",
     directoryLabel: "Output directory",
     submitLabel: "Subscribe",
     fields: [createField("Tag", tagInput), createField("Sharer", sharerInput)],
-    getParameters: () => ({ tag: readOptionalText(tagInput), sharer: readOptionalText(sharerInput) }),
+    options: [createElement("label.inline", {}, addressedInput, "Inbox: only what is sent to this device")],
+    getParameters: () => ({
+      tag: readOptionalText(tagInput),
+      sharer: readOptionalText(sharerInput),
+      addressed: addressedInput.checked,
+    }),
   });
 }
 

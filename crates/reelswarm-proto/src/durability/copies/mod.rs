@@ -533,7 +533,7 @@ impl CopyTable {
     /// Moves an entry that a retraction compacted into the record of the copy, in the same transaction.
     pub(super) fn retain_dropped_entry(&mut self, entry: &VerifiedEntry, context: Context) {
         let max_total_bytes = match entry.kind() {
-            EntryKind::Grant => MAX_RETAINED_GRANT_BYTES,
+            EntryKind::Grant if !entry.is_send() => MAX_RETAINED_GRANT_BYTES,
             EntryKind::Share => 2 * MAX_RETAINED_GRANT_BYTES,
             _ => return,
         };
