@@ -134,6 +134,15 @@ pub enum ResolveError {
         format_alternative("use the full ID if you trust the removed device", unconfirmed_ids)
     )]
     Unconfirmed { query: String, valid_ids: Vec<FileId>, unconfirmed_ids: Vec<FileId> },
+    #[error(
+        "{0:?} may be the name of a project file whose key has not reached this device yet; try again, or use a file ID"
+    )]
+    PendingName(String),
+    #[error(
+        "{query:?} may also be the name of a later file of its project, for which this device has no key; use the full ID \
+         if you mean the earlier file: {file_id}"
+    )]
+    UnreadableName { query: String, file_id: FileId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]

@@ -47,6 +47,11 @@ impl Audience {
         if let Self::Project(project_id) = self { Some(project_id) } else { None }
     }
 
+    /// Returns the length of the longest file record that a `Share` for this audience has room for.
+    pub fn get_record_limit(self) -> usize {
+        if self == Self::Everyone { MAX_FILE_RECORD_BYTES } else { MAX_PROJECT_RECORD_BYTES }
+    }
+
     /// Returns the associated data of the wraps of the key of `file_id`.
     pub(crate) fn build_wrap_context(self, file_id: FileId) -> Vec<u8> {
         let suffix: &[u8] = if self == Self::Everyone { b"" } else { b"project" };

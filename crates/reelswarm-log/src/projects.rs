@@ -152,6 +152,10 @@ impl Projects {
         self.projects.get(&project_id)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.projects.is_empty()
+    }
+
     /// Iterates by project ID.
     pub fn iter_projects(&self) -> impl Iterator<Item = (ProjectId, &Project)> {
         self.projects.iter().map(|(project_id, project)| (*project_id, project))

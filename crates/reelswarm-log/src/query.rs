@@ -248,6 +248,12 @@ impl Log {
         self.describe_file(state, entry?)
     }
 
+    /// Returns the state of `file_id`, and the `Share` or `Offer` behind [`Self::get_file`].
+    pub fn get_describing_entry(&self, file_id: FileId) -> Option<(FileState, &VerifiedEntry)> {
+        let (state, entry) = self.files.get_state(file_id, &self.membership);
+        Some((state, entry?))
+    }
+
     /// Returns the live and conflicted files, by name and ID.
     pub fn list_files(&self) -> Vec<File> {
         let mut files: Vec<File> = self.iter_files(FileState::is_listed).collect();

@@ -139,7 +139,10 @@ impl From<AuthorError> for NodeError {
 
 impl From<ResolveError> for NodeError {
     fn from(error: ResolveError) -> Self {
-        Self::new(ErrorKind::UnknownFile, error.to_string())
+        match error {
+            ResolveError::UnreadableName { .. } => Self::new(ErrorKind::NotPermitted, error.to_string()),
+            _ => Self::new(ErrorKind::UnknownFile, error.to_string()),
+        }
     }
 }
 

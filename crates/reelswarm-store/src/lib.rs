@@ -28,7 +28,7 @@ mod system_names;
 pub mod test_support;
 mod warnings;
 
-pub use attributes::{FileMetadata, set_modified_time};
+pub use attributes::{FileMetadata, set_modified_time, shorten_file_record};
 pub use buffer::PooledBuffer;
 pub use continuation::{PlaintextReader, is_continuation};
 pub use database::{DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};

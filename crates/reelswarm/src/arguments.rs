@@ -10,7 +10,7 @@ use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{
-    AutomationCommand, DeliveryArguments, DevicesArguments, KeyStorageArguments, KeysCommand, RecipientArguments,
+    AutomationCommand, DeliveryArguments, DevicesArguments, KeyStorageArguments, KeysCommand, ProjectCommand, RecipientArguments,
     SendArguments, ServiceManager, SiteCommand,
 };
 
@@ -172,12 +172,15 @@ pub enum ClientCommand {
         #[arg(long, short)]
         yes: bool,
     },
-    /// Give members who joined later the keys of files that you shared
+    /// Give members who joined the group or the project later the keys of files that you shared
     Reshare(OwnFileArguments),
     /// List the members and their devices
     Members,
     /// Ask every device for its version, free space and problems
     Devices(DevicesArguments),
+    /// List the projects, or decide who is in them
+    #[command(subcommand)]
+    Project(ProjectCommand),
     /// List the sites, or declare their networks and limits
     #[command(subcommand)]
     Site(SiteCommand),
@@ -286,11 +289,14 @@ pub enum InvitationsCommand {
 pub struct OwnFileArguments {
     /// File IDs, unique prefixes of them, or unique names
     #[arg(value_name = "FILE", value_parser = NonEmptyStringValueParser::new())]
-    #[arg(required_unless_present_any = ["tag", "older_than"], conflicts_with_all = ["tag", "older_than"])]
+    #[arg(required_unless_present_any = ["tag", "project", "older_than"], conflicts_with_all = ["tag", "project", "older_than"])]
     pub files: Vec<String>,
     /// Your files with this tag
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     pub tag: Option<String>,
+    /// Your files in this project
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    pub project: Option<String>,
     /// Your files that were shared at least this long ago, such as 90d
     #[arg(long, value_name = "AGE", value_parser = parse_age)]
     pub older_than: Option<Seconds>,
@@ -384,6 +390,12 @@ pub struct ShareArguments {
     /// Make this share the next version of a file that you shared, which stays live
     #[arg(long, value_name = "FILE", value_parser = NonEmptyStringValueParser::new())]
     pub replaces: Option<String>,
+    /// Give the key, the name and the tags only to the members of this project [default: that of --replaces]
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    pub project: Option<String>,
+    /// Share with the whole group; needed after `reelswarm project require`
+    #[arg(long, conflicts_with = "project")]
+    pub everyone: bool,
     #[command(flatten)]
     pub to: RecipientArguments,
     #[command(flatten)]
@@ -449,6 +461,9 @@ pub struct ListArguments {
     /// Only files with this tag
     #[arg(long)]
     pub tag: Option<String>,
+    /// Only files in this project
+    #[arg(long, value_name = "NAME")]
+    pub project: Option<String>,
     /// Only files of at least this size, such as 500MB
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub min_size: Option<u64>,

@@ -60,6 +60,10 @@ mod tests {
             tags: Vec::new(),
             shared_at: 0,
             version_number: None,
+            project_id: None,
+            project: None,
+            private_name: None,
+            private_tags: None,
         };
         for file_count in [0, 1, FILES_PER_CHUNK, 2 * FILES_PER_CHUNK + 1] {
             let page = FilePage { files: (0..file_count).map(build_summary).collect(), match_count: 7 };

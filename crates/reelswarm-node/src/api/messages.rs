@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::{Invitee, UnusedInvitation};
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
+pub use crate::catalog::FileOrder;
 use crate::catalog::{FileSummary, MemberSummary, NamedDevice, SeederSummary, SharerCount, VersionSummary};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
@@ -70,6 +71,8 @@ pub struct ListFiles {
     pub search: Option<String>,
     pub sharer: Option<String>,
     pub tag: Option<String>,
+    /// A name or an ID prefix.
+    pub project: Option<String>,
     pub min_size_bytes: Option<u64>,
     pub max_size_bytes: Option<u64>,
     /// Inclusive bounds on the sharer's timestamp, in seconds since the Unix epoch.
@@ -82,16 +85,6 @@ pub struct ListFiles {
     #[serde(default)]
     pub offset: usize,
     pub limit: Option<usize>,
-}
-
-/// Ties are ordered by name, then by file ID.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FileOrder {
-    #[default]
-    Name,
-    Newest,
-    Largest,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -141,6 +134,12 @@ pub struct ShareFile {
     /// As in `POST /v1/send`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub recipients: Vec<String>,
+    /// Only the members of this project get the key, the name and the tags.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub project: Option<String>,
+    /// States that the whole group is meant, which an admin can require.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub everyone: bool,
     /// Bounds the wait for the catch-up that precedes the share.
     pub timeout_seconds: Option<Seconds>,
 }
@@ -172,6 +171,7 @@ pub struct OwnFileSelector {
     pub file: Option<String>,
     pub files: Vec<String>,
     pub tag: Option<String>,
+    pub project: Option<String>,
     pub older_than_seconds: Option<Seconds>,
     /// Only returns the selection.
     pub is_dry_run: bool,

@@ -14,6 +14,7 @@ pub mod messages;
 mod metrics;
 mod peer_reports;
 mod playback;
+pub mod project_messages;
 mod routes;
 mod search;
 pub mod site_messages;

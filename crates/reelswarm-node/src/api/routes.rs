@@ -15,11 +15,14 @@ use super::context::RequestContext;
 use super::delivery_messages::{Delivery, GetDelivery, SendFile};
 use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
-    automation, delivery, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, sites,
+    automation, delivery, diagnosis, fetching, fleet, membership, own_files, projects, queries, reading, reports, sharing, sites,
     storage, web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
+use super::project_messages::{
+    AddProjectMembers, ChangedProject, CreateProject, ListProjects, ProjectList, RemoveProjectMembers, RequireAudience,
+};
 use super::site_messages::{AddSiteNetworks, LimitSite, ListSites, RemoveSiteNetworks, Site, SiteList};
 use super::status::NodeStatus;
 use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
@@ -145,6 +148,11 @@ define_routes! {
     POST "/v1/sites/add"     AddSiteNetworks  => Change<Site>,              sites::add_networks, BestEffort;
     POST "/v1/sites/remove"  RemoveSiteNetworks => Change<Site>,            sites::remove_networks, BestEffort;
     POST "/v1/sites/limit"   LimitSite        => Change<Site>,              sites::limit_site, BestEffort;
+    GET  "/v1/projects"      ListProjects     => ProjectList,               projects::list_projects;
+    POST "/v1/projects"      CreateProject    => Change<ChangedProject>,    projects::create_project;
+    POST "/v1/projects/add"  AddProjectMembers => Change<ChangedProject>,   projects::add_members;
+    POST "/v1/projects/remove" RemoveProjectMembers => Change<ChangedProject>, projects::remove_members, BestEffort;
+    POST "/v1/projects/require" RequireAudience => Change<ProjectList>,     projects::require_audience, BestEffort;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page, Local;
     GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory, Local;
     GET  "/v1/delivery"      GetDelivery      => Delivery,                  delivery::get_delivery;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
 use reelswarm_crypto::DeviceId;
+use reelswarm_log::ProjectId;
 
 use super::messages::ListFiles;
 use crate::catalog::FileAttributes;
@@ -13,6 +14,7 @@ use crate::text::{TagFilter, fold_text, split_tags};
 pub(super) struct FileFilter {
     words: Vec<String>,
     sharer_devices: Option<HashSet<DeviceId>>,
+    project_id: Option<ProjectId>,
     tag: Option<TagFilter>,
     /// Each `TEXT` of the tags in the form `*TEXT*`, which match any tag that contains it.
     tag_substrings: Vec<String>,
@@ -22,12 +24,17 @@ pub(super) struct FileFilter {
 }
 
 impl FileFilter {
-    /// `sharer_devices` are the devices of `request.sharer`.
-    pub(super) fn new(request: &ListFiles, sharer_devices: Option<HashSet<DeviceId>>) -> Self {
+    /// `sharer_devices` are the devices of `request.sharer`, and `project_id` is that of `request.project`.
+    pub(super) fn new(
+        request: &ListFiles,
+        sharer_devices: Option<HashSet<DeviceId>>,
+        project_id: Option<ProjectId>,
+    ) -> Self {
         let tags = request.tag.iter().flat_map(|list| split_tags(list));
         Self {
             words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_accents).collect(),
             sharer_devices,
+            project_id,
             tag: request.tag.as_deref().map(TagFilter::new),
             tag_substrings: tags.filter_map(|tag| tag.strip_prefix('*')?.strip_suffix('*')).map(fold_accents).collect(),
             size_bytes: request.min_size_bytes.unwrap_or(0)..=request.max_size_bytes.unwrap_or(u64::MAX),
@@ -39,6 +46,7 @@ impl FileFilter {
     pub(super) fn is_match(&self, file: &FileAttributes) -> bool {
         self.size_bytes.contains(&file.size_bytes)
             && self.shared_at.contains(&file.shared_at)
+            && (self.project_id.is_none() || self.project_id == file.project_id)
             && self.is_held.is_none_or(|is_held| is_held == (file.is_held)())
             && self.sharer_devices.as_ref().is_none_or(|device_ids| device_ids.contains(&file.sharing_device))
             && self.tag.as_ref().is_none_or(|filter| filter.is_match(file.tags) || self.has_tag_substring(file.tags))
@@ -73,9 +81,16 @@ mod tests {
 
     fn is_match(query: &str, name: &str) -> bool {
         let (tags, sharing_device) = (["Dailies"], DeviceId::from_bytes([1; 32]));
-        let file =
-            FileAttributes { name, sharing_device, size_bytes: 10, tags: &tags, shared_at: 50, is_held: &|| false };
-        FileFilter::new(&serde_urlencoded::from_str(query).unwrap(), None).is_match(&file)
+        let file = FileAttributes {
+            name,
+            project_id: None,
+            sharing_device,
+            size_bytes: 10,
+            tags: &tags,
+            shared_at: 50,
+            is_held: &|| false,
+        };
+        FileFilter::new(&serde_urlencoded::from_str(query).unwrap(), None, None).is_match(&file)
     }
 
     #[test]

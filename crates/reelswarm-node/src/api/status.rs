@@ -32,6 +32,8 @@ pub struct NodeStatus {
     /// Files that an unconfirmed entry of a removed device lists or hides.
     pub unconfirmed_file_count: usize,
     pub index_digest: String,
+    /// Changes when the projects or this device's keys may have changed. It differs between devices and runs.
+    pub key_version: u64,
     /// Ciphertext in the piece store, pinned and cached.
     pub stored_bytes: u64,
     pub pinned_bytes: u64,
@@ -66,6 +68,7 @@ pub(super) fn build_status(services: &Services) -> NodeStatus {
             device_count: log.current_device_count(),
             file_count: log.count_files(),
             unconfirmed_file_count: log.iter_unconfirmed_files().count(),
+            key_version: log.key_version(),
             index_digest: log.compute_index_digest().to_string(),
             stored_bytes: storage.used_bytes,
             pinned_bytes: storage.pinned_bytes,

@@ -45,6 +45,8 @@ pub enum AuditAction {
     Admit,
     Remove,
     Reject,
+    /// A change of a project, or of the rule that a share names its audience.
+    Project,
     /// Events were lost, because the disk was full or too slow.
     Gap,
 }
@@ -58,7 +60,13 @@ pub struct AuditRecord {
     pub member: Option<String>,
     pub device_id: DeviceId,
     pub file_id: Option<FileId>,
+    /// The name that every device lists. A witness sends it to other devices, also after a rollback to an earlier release.
     pub file_name: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<String>,
+    /// Present if this device had the key of a project file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private_name: Option<String>,
     pub detail: String,
 }
 

@@ -28,7 +28,13 @@ impl AuditLog {
                 if let (AuditAction::Retract, Some(file_id), Some(name)) =
                     (record.action, record.file_id, &record.file_name)
                 {
-                    audit_log.file_events.append_event(EventKind::Retracted, file_id, Some(name.clone()), None, None);
+                    audit_log.file_events.append_event(
+                        EventKind::Retracted,
+                        file_id,
+                        Some(record.private_name.as_ref().unwrap_or(name).clone()),
+                        None,
+                        None,
+                    );
                 }
             })
         };

@@ -10,7 +10,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
-use reelswarm_log::{FileState, MemberId, ShareRange, ShareRanges};
+use reelswarm_log::{Audience, FileState, MemberId, ProjectId, ShareRange, ShareRanges};
 use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,9 @@ const MAX_REPORTED_SHARER_COUNT: usize = 5;
 pub(crate) struct SubscriptionState {
     /// `None` if the rule has no `sharer`, or until that denotes exactly one member.
     sharer_id: Option<MemberId>,
+    /// Likewise for `project`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    project_id: Option<ProjectId>,
     handled_ids: BTreeSet<FileId>,
     /// The handled files that their sharers have retracted, in less space. An admin can still restore them.
     #[serde(default)]
@@ -82,16 +85,17 @@ impl Rule for Subscription {
         if !self.include_existing {
             // Against the empty index of a new device, the whole library would count as new.
             catalog.replica().wait_until_ready().await;
-        } else if self.sharer.is_some() {
+        } else if self.sharer.is_some() || self.project.is_some() {
             catalog.replica().wait_until_synced().await;
         }
         // A configured rule may name a member who joins later. `load_state` reports that, and binds the rule then.
         state.sharer_id = self.sharer.as_ref().and_then(|sharer| catalog.resolve_member(sharer.as_str()).ok());
+        state.project_id = self.project.as_ref().and_then(|project| catalog.resolve_project(project.as_str()).ok());
         state.min_send_time = self.compute_min_send_time();
         if self.include_existing {
             state.last_earlier_job_id = context.environment.jobs.list_jobs().await?.iter().map(|job| job.job_id).max();
         } else if !self.addressed {
-            let filter = self.build_filter(state.sharer_id);
+            let filter = self.build_filter(&state);
             state.handled_ids =
                 scan_index(catalog.replica(), move |file| file.state.is_listed() && filter(file)).await?;
         }
@@ -104,8 +108,14 @@ impl Rule for Subscription {
         // Subscribing before the scan leaves no gap between the two.
         let mut events = replica.subscribe_index_events();
         let state = self.load_state(context).await?;
-        let mut subscriber =
-            Subscriber { rule: self, context, state, keyless_files: BTreeMap::new(), unconfirmed_ids: BTreeSet::new() };
+        let mut subscriber = Subscriber {
+            rule: self,
+            context,
+            state,
+            keyless_files: BTreeMap::new(),
+            unconfirmed_ids: BTreeSet::new(),
+            outsider_ids: BTreeSet::new(),
+        };
         subscriber.report_status();
         let mut next_event = Some(IndexEvent::Unspecified);
         loop {
@@ -129,7 +139,7 @@ impl Rule for Subscription {
                 forget_undelivered_files(self, context, &mut subscriber.state).await?;
             }
             if needs_scan {
-                let filter = self.build_filter(subscriber.state.sharer_id);
+                let filter = self.build_filter(&subscriber.state);
                 file_ids = scan_index(replica, move |file| is_fetchable(file.state) && filter(file)).await?;
             }
             if needs_scan || should_check_keyless {
@@ -173,15 +183,18 @@ impl Subscription {
         Ok(jobs)
     }
 
-    pub(super) fn build_filter(
-        &self,
-        sharer_id: Option<MemberId>,
-    ) -> impl Fn(&CatalogFile) -> bool + Send + Sync + use<> {
+    /// A project file passes the tags and the pattern while they are unknown, so that its key is awaited.
+    pub(super) fn build_filter(&self, state: &SubscriptionState) -> impl Fn(&CatalogFile) -> bool + Send + Sync + use<> {
         let (tags, pattern) = (self.tag.as_ref().map(|list| TagFilter::new(list.as_str())), self.pattern.clone());
+        let &SubscriptionState { sharer_id, project_id, .. } = state;
         move |file: &CatalogFile| {
+            let is_described = || {
+                tags.as_ref().is_none_or(|tags| tags.is_match(&file.tags))
+                    && pattern.as_ref().is_none_or(|pattern| pattern.is_match(&file.name))
+            };
             sharer_id.is_none_or(|expected| file.sharer == expected)
-                && tags.as_ref().is_none_or(|tags| tags.is_match(&file.tags))
-                && pattern.as_ref().is_none_or(|pattern| pattern.is_match(&file.name))
+                && (project_id.is_none() || project_id == file.project_id)
+                && (file.is_unreadable() || is_described())
         }
     }
 
@@ -196,18 +209,21 @@ impl Subscription {
                 StateRecord::Snapshot(snapshot) => (state, needs_migration) = (snapshot, false),
             }
         }
-        let needs_binding = self.sharer.is_some() && state.sharer_id.is_none();
+        let mut needs_binding = self.sharer.is_some() && state.sharer_id.is_none();
         if let Some(name) = self.sharer.as_ref().filter(|_| needs_binding).map(|sharer| sharer.as_str()) {
             // Release 0.1.0 stored only the name, which may have belonged to a member who has been removed since.
             let result = if needs_migration { catalog.resolve_any_member(name) } else { catalog.resolve_member(name) };
             state.sharer_id = Some(result?);
+        }
+        if let Some(project) = self.project.as_ref().filter(|_| state.project_id.is_none()) {
+            (state.project_id, needs_binding) = (Some(catalog.resolve_project(project.as_str())?), true);
         }
         if needs_migration
             && !self.include_existing
             && let Some(list) = self.tag.clone()
         {
             // Release 0.1.0 read a comma as part of a tag. The files that match only now exist already.
-            let filter = self.build_filter(state.sharer_id);
+            let filter = self.build_filter(&state);
             let is_added_match = move |file: &CatalogFile| {
                 file.state.is_listed() && filter(file) && !file.tags.iter().any(|tag| list.is_match(tag))
             };
@@ -255,16 +271,19 @@ struct Subscriber<'a> {
     keyless_files: BTreeMap<FileId, MemberId>,
     /// Matching files that only an unconfirmed entry would deliver (I13).
     unconfirmed_ids: BTreeSet<FileId>,
+    /// Files in the rule's project whose sharers have left it. A former member could otherwise still deliver to it.
+    outsider_ids: BTreeSet<FileId>,
 }
 
 impl Subscriber<'_> {
     fn iter_waiting_files(&self) -> impl Iterator<Item = FileId> {
-        self.keyless_files.keys().chain(&self.unconfirmed_ids).copied()
+        self.keyless_files.keys().chain(&self.unconfirmed_ids).chain(&self.outsider_ids).copied()
     }
 
     fn forget_waiting_file(&mut self, file_id: FileId) {
         self.keyless_files.remove(&file_id);
         self.unconfirmed_ids.remove(&file_id);
+        self.outsider_ids.remove(&file_id);
     }
 
     fn report_status(&self) {
@@ -279,7 +298,11 @@ impl Subscriber<'_> {
             (error, count_by_sharer(log, self.keyless_files.values().copied()))
         });
         let unconfirmed_file_count = self.unconfirmed_ids.len();
-        let reasons = [describe_missing_keys(&missing_keys), describe_unconfirmed_files(unconfirmed_file_count)];
+        let reasons = [
+            describe_missing_keys(&missing_keys),
+            describe_unconfirmed_files(unconfirmed_file_count),
+            describe_outsider_files(self.outsider_ids.len()),
+        ];
         self.context.set_details(RuleDetails {
             is_paused: false,
             is_sharer_removed: error.is_some(),
@@ -328,7 +351,7 @@ impl Subscriber<'_> {
     }
 
     async fn deliver_files(&mut self, file_ids: &BTreeSet<FileId>) -> Result<(), NodeError> {
-        let (filter, mut files) = (self.rule.build_filter(self.state.sharer_id), Vec::new());
+        let (filter, mut files) = (self.rule.build_filter(&self.state), Vec::new());
         for &file_id in file_ids {
             files.extend(self.select_file(file_id, &filter));
             tokio::task::consume_budget().await;
@@ -389,6 +412,15 @@ impl Subscriber<'_> {
         replica.read_replica(|replica| {
             let file = find_file(replica, file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
             if !self.rule.has_required_send(replica, file_id, self.state.min_send_time) {
+return None;
+}
+            let (log, audience) = (replica.log(), Audience::new(file.project_id));
+            let is_forged = file.project_id.is_some_and(|project_id| !log.is_project_member_file(project_id, file_id));
+            if is_forged || (file.is_unreadable() && !log.is_in_audience(audience, replica.device_id())) {
+                return None;
+            }
+            if self.state.project_id.is_some() && !log.is_in_audience(audience, file_id.device()) {
+                self.outsider_ids.insert(file_id);
                 return None;
             }
             if replica.is_delivery_unconfirmed(file_id) {
@@ -486,6 +518,11 @@ fn describe_unconfirmed_files(file_count: usize) -> Option<String> {
     Some(format!("{subject} for an admin to decide about unconfirmed entries of a removed device"))
 }
 
+fn describe_outsider_files(file_count: usize) -> Option<String> {
+    let subject = describe_waiting_files(file_count)?;
+    Some(format!("{subject} for a manual fetch, because the sharer has left the project"))
+}
+
 fn describe_missing_keys(missing_keys: &[SharerCount]) -> Option<String> {
     let subject = describe_waiting_files(missing_keys.iter().map(|keys| keys.file_count).sum())?;
     let mut sharers = missing_keys.iter().map(|keys| format!("{} from {:?}", keys.file_count, keys.member));
@@ -542,9 +579,23 @@ mod tests {
         let build_rule = |pattern| -> Subscription {
             serde_json::from_value(serde_json::json!({ "directory": "/incoming", "pattern": pattern })).unwrap()
         };
-        assert_eq!(scan_index(&node.replica, build_rule("*.mov").build_filter(None)).await, Ok(expected));
-        assert_eq!(scan_index(&node.replica, build_rule("*.wav").build_filter(None)).await, Ok(BTreeSet::new()));
+        assert_eq!(
+            scan_index(&node.replica, build_rule("*.mov").build_filter(&SubscriptionState::default())).await,
+            Ok(expected)
+        );
+        assert_eq!(
+            scan_index(&node.replica, build_rule("*.wav").build_filter(&SubscriptionState::default())).await,
+            Ok(BTreeSet::new())
+        );
         let other_id = Some(MemberId::from_bytes([1; _]));
-        assert_eq!(scan_index(&node.replica, build_rule("*.mov").build_filter(other_id)).await, Ok(BTreeSet::new()));
+        assert_eq!(
+            scan_index(
+                &node.replica,
+                build_rule("*.mov")
+                    .build_filter(&SubscriptionState { sharer_id: other_id, ..SubscriptionState::default() })
+            )
+            .await,
+            Ok(BTreeSet::new())
+        );
     }
 }

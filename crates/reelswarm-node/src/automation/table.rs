@@ -73,6 +73,11 @@ pub(crate) trait Rule:
         std::future::ready(Ok(()))
     }
 
+    /// Whether a command that adds this rule replaces `other`, which has its ID, and keeps the state.
+    fn is_refinement(&self, _other: &Self) -> bool {
+        false
+    }
+
     /// The state file exists. The rule must not act before the device has reconciled.
     fn run_until_failure(&self, context: &RuleContext) -> impl Future<Output = Result<Infallible, NodeError>> + Send;
 }
@@ -298,6 +303,9 @@ impl<R: Rule> RuleTable<R> {
             let message = format!("rule {rule_id} has the same directory and filters; remove it first");
             return if status.rule == rule {
                 self.restart_paused_rule(status).await
+            } else if !status.is_configured && rule.is_refinement(&status.rule) {
+                self.build_context(&rule_id, &rule).write_record("json", &rule).await?;
+                self.restart_rule(RuleStatus { rule, ..status }, false).await
             } else {
                 Err(NodeError::refusal(message))
             };
@@ -316,9 +324,10 @@ impl<R: Rule> RuleTable<R> {
 
     /// The caller holds `update_lock`.
     async fn restart_paused_rule(&self, status: RuleStatus<R>) -> Result<RuleStatus<R>, NodeError> {
-        if !status.details.is_paused {
-            return Ok(status);
-        }
+        if status.details.is_paused { self.restart_rule(status, true).await } else { Ok(status) }
+    }
+
+    async fn restart_rule(&self, status: RuleStatus<R>, should_end_pause: bool) -> Result<RuleStatus<R>, NodeError> {
         let RuleStatus { rule_id, rule, is_configured, .. } = status;
         let is_stopped = self.rules.lock()[&rule_id].context.is_removed.clone();
         run_blocking(move || {
@@ -326,7 +335,7 @@ impl<R: Rule> RuleTable<R> {
             Ok::<_, NodeError>(())
         })
         .await?;
-        let result = rule.end_pause(&self.build_context(&rule_id, &rule)).await;
+        let result = if should_end_pause { rule.end_pause(&self.build_context(&rule_id, &rule)).await } else { Ok(()) };
         let running = self.spawn_rule(&rule_id, rule, is_configured);
         self.rules.lock().insert(rule_id.clone(), running);
         result.and_then(|()| self.get_status(&rule_id))

@@ -6,11 +6,12 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::FileRef;
 use reelswarm_log::{FileState, ResolveError, Version};
+use reelswarm_proto::replica::Replica;
 use tokio::time::{Instant, sleep};
 
-use super::Catalog;
 use super::selector::has_id_prefix;
 use super::views::VersionSummary;
+use super::{Catalog, find_file, find_project_name};
 use crate::error::{ErrorKind, NodeError};
 use crate::rpc::RpcClient;
 use crate::text::abbreviate_id;
@@ -28,7 +29,8 @@ impl FileVersions<'_> {
         let file_id = self.match_versions(selector)?[0];
         let stack = self.0.replica.read_log(|log| log.get_version_stack(file_id))?;
         let latest_id = stack.select_latest().ok().map(|version| version.file_id);
-        Ok(stack.iter_versions().map(|version| summarize_version(version, latest_id)).collect())
+        let summarize = |version| self.0.replica.read_replica(|replica| summarize_version(replica, version, latest_id));
+        Ok(stack.iter_versions().map(summarize).collect())
     }
 
     /// Resolves the file of a fetch, or with `is_latest` the latest version in its stack. Waits for the entries of a
@@ -47,7 +49,7 @@ impl FileVersions<'_> {
         match selector.parse() {
             Ok(file_id) if !is_latest => return Ok(file_id),
             Ok(file_id) => self.0.replica.wait_until(|| self.is_file_known(file_id).then_some(())).await,
-            Err(_) => {}
+            Err(_) => self.wait_for_names(selector).await,
         }
         let (mut queried_refs, mut pinned_ids) = (BTreeSet::new(), BTreeMap::new());
         loop {
@@ -79,6 +81,18 @@ impl FileVersions<'_> {
             if self.select_fetched(selector, is_latest)? == file_id {
                 return Ok(file_id);
             }
+        }
+    }
+
+    /// Waits while the key of a project file that may have the name `selector` is on its way.
+    async fn wait_for_names(&self, selector: &str) {
+        let deadline = Instant::now() + SILENT_SHARER_TIMEOUT;
+        let has_projects = self.0.replica.read_log(|log| !log.get_projects().is_empty());
+        while has_projects
+            && matches!(self.0.match_file(selector), Err(ResolveError::PendingName(_)))
+            && Instant::now() < deadline
+        {
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -209,7 +223,8 @@ impl FileVersions<'_> {
         let problem = match stack.select_latest() {
             Ok(latest) if latest.file_id == file_id => return None,
             Ok(latest) => {
-                format!("a newer version exists: {:?} ({})", latest.view_file().name, abbreviate_id(latest.file_id))
+                let name = self.0.get_file_name(latest.file_id).unwrap_or_default();
+                format!("a newer version exists: {name:?} ({})", abbreviate_id(latest.file_id))
             }
             Err(_) if version.is_replaced => "a newer version exists".to_owned(),
             // Only its full ID selects such a file, so the user has accepted the unconfirmed entry.
@@ -234,11 +249,14 @@ impl FileVersions<'_> {
     }
 }
 
-fn summarize_version(version: &Version, latest_id: Option<FileId>) -> VersionSummary {
-    let file = version.view_file();
+fn summarize_version(replica: &Replica, version: &Version, latest_id: Option<FileId>) -> VersionSummary {
+    let (file, opened_file) = (version.view_file(), find_file(replica, version.file_id));
+    let project_id = opened_file.as_ref().and_then(|file| file.project_id);
     VersionSummary {
         file_id: file.file_id,
         name: file.name.to_owned(),
+        project: project_id.and_then(|project_id| find_project_name(replica.log(), project_id, file.file_id)),
+        private_name: opened_file.filter(|file| file.public_name.is_some()).map(|file| file.name),
         version_number: version.number(),
         size_bytes: file.size_bytes,
         shared_at: file.shared_at_unix_seconds,

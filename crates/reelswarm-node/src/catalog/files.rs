@@ -12,7 +12,7 @@ use reelswarm_proto::transfer::{
 use tokio::time::timeout;
 
 use super::views::SeederSummary;
-use super::{Catalog, find_file_name};
+use super::{Catalog, find_file, find_file_name};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::{NodeState, get_node_state};
 use crate::rpc::RpcClient;
@@ -49,9 +49,10 @@ impl Catalog {
     }
 
     fn look_up_file(&self, file_id: FileId, kind: TransferKind) -> FileLookup {
-        self.replica.read_log(|log| {
+        self.replica.read_replica(|replica| {
+            let log = replica.log();
             let describe_file = |File { description, manifest, .. }| FileInfo {
-                name: description.name,
+                name: find_file_name(replica, file_id).unwrap_or(description.name),
                 size_bytes: description.size_bytes,
                 kind: description.kind,
                 manifest: manifest.map(|manifest| (manifest.root, manifest.sealed_digest)),
@@ -110,13 +111,19 @@ impl Catalog {
         self.replica.read_replica(|replica| find_file_name(replica, file_id))
     }
 
+    /// As [`Self::get_file_name`], but never a placeholder: `None` also while the key of a project file may still arrive.
+    pub(crate) fn find_output_name(&self, file_id: FileId) -> Option<Result<String, NodeError>> {
+        let file = self.replica.read_replica(|replica| find_file(replica, file_id))?;
+        if !file.is_unreadable() {
+            return Some(Ok(file.name));
+        }
+        // The placeholder remains only if the sharer has sealed an invalid name.
+        Some(self.unwrap_file_key(file_id).transpose()?.map(|_| self.get_file_name(file_id).unwrap_or(file.name)))
+    }
+
     /// Returns the entry that supplies the description of `file_id`.
     pub fn get_share_entry(&self, file_id: FileId) -> Option<VerifiedEntry> {
-        self.replica.read_log(|log| {
-            let entry_id = log.get_file(file_id)?.entry_id;
-            // A preserved entry is not in the log under its own ID.
-            log.list_file_entries(file_id).into_iter().find(|entry| entry.id() == entry_id)
-        })
+        self.replica.read_log(|log| log.get_describing_entry(file_id).map(|(_, entry)| entry.clone()))
     }
 
     /// Returns `None` while the key may depend on a `Rekey`, an `Admit` or an automatic `Grant` that has not arrived.
@@ -153,7 +160,7 @@ impl Catalog {
         let (snapshot, has_compacted_share) = self
             .replica
             .read_replica(|replica| (replica.log().snapshot_files(), replica.has_compacted_share(selector)));
-        let mut result = snapshot.resolve_file(selector);
+        let mut result = self.resolve_any_name(&snapshot, selector);
         if has_compacted_share && !matches!(result, Err(ResolveError::Unconfirmed { .. })) {
             let valid_ids = match result {
                 Err(ResolveError::Ambiguous { file_ids, .. }) => file_ids,

@@ -6,16 +6,34 @@ use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
-use reelswarm_log::{FileMatch, FileSnapshot, FileState, FileView, VerifiedEntry};
+use reelswarm_log::{FileMatch, FileSnapshot, FileState, ProjectId, VerifiedEntry};
+use serde::{Deserialize, Serialize};
 
 use super::Catalog;
+use super::project_files::{OpenedFiles, ProjectLabels};
 use super::views::FileSummary;
+
+/// Ties are ordered by name, then by file ID.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileOrder {
+    #[default]
+    Name,
+    /// By the private name where this device has one. Only this order differs between devices.
+    PrivateName,
+    Newest,
+    Largest,
+}
 
 /// What the filter of a listing can read.
 pub struct FileAttributes<'a> {
+    /// Like `tags`, the private one where this device has the key of a project file.
     pub name: &'a str,
+    /// `None` if the sharer has never been in the project that the share names.
+    pub project_id: Option<ProjectId>,
     pub sharing_device: DeviceId,
     pub size_bytes: u64,
     pub tags: &'a [&'a str],
@@ -29,6 +47,8 @@ pub struct FileSelection {
     files: Vec<(FileState, VerifiedEntry)>,
     snapshot: FileSnapshot,
     member_names: HashMap<DeviceId, String>,
+    opened_files: Arc<OpenedFiles>,
+    labels: ProjectLabels,
     /// The number of matches on all pages.
     pub match_count: usize,
 }
@@ -41,7 +61,13 @@ impl FileSelection {
     pub fn into_summaries(self) -> impl Iterator<Item = FileSummary> {
         self.files.into_iter().map(move |(state, entry)| {
             let file = entry.view_file().expect("the search has decoded `entry`");
+            let project_id = self.opened_files.get_file(&entry).map(|opened| opened.project_id);
+            let private = self.opened_files.get_description(&entry);
             FileSummary {
+                project_id,
+                project: project_id.and_then(|id| self.labels.get_name(id, entry.author())).map(str::to_owned),
+                private_name: private.map(|private| private.name.clone()),
+                private_tags: private.map(|private| private.tags.clone()),
                 file_id: file.file_id,
                 name: file.name.to_owned(),
                 size_bytes: file.size_bytes,
@@ -58,53 +84,71 @@ impl FileSelection {
 }
 
 impl Catalog {
-    /// Orders the listed files that pass `is_match` by descending `get_priority`, then by name and ID. Returns those at
-    /// the indexes in `page`.
+    /// Sorts the listed files that pass `is_match`, and returns those at the indexes in `page`.
     pub fn search_files(
         &self,
         is_match: impl Fn(&FileAttributes) -> bool,
-        get_priority: impl Fn(&FileView) -> u64,
+        order: FileOrder,
         page: Range<usize>,
     ) -> FileSelection {
-        self.select_files(FileState::is_listed, is_match, get_priority, page)
+        self.select_files(FileState::is_listed, is_match, order, page)
     }
 
     /// Returns the shares that a removal missed.
     pub fn list_voided_files(&self) -> Vec<FileSummary> {
-        self.select_files(|state| state == FileState::Voided, |_| true, |_| 0, 0..usize::MAX).into_summaries().collect()
+        self.select_files(|state| state == FileState::Voided, |_| true, FileOrder::Name, 0..usize::MAX)
+            .into_summaries()
+            .collect()
     }
 
     fn select_files(
         &self,
         is_included: fn(FileState) -> bool,
         is_match: impl Fn(&FileAttributes) -> bool,
-        get_priority: impl Fn(&FileView) -> u64,
+        order: FileOrder,
         page: Range<usize>,
     ) -> FileSelection {
-        let (member_names, snapshot): (HashMap<_, _>, _) = self.replica.read_log(|log| {
+        let (member_names, labels, snapshot): (HashMap<_, _>, _, _) = self.replica.read_log(|log| {
             (
                 log.iter_member_names().map(|(device_id, name)| (device_id, name.to_owned())).collect(),
+                ProjectLabels::new(log),
                 log.snapshot_files(),
             )
         });
         let held_ids = LazyCell::new(|| self.list_held_files());
-        let files = snapshot.iter_file_views(is_included).filter(|FileMatch { view: file, .. }| {
+        let opened_files = self.open_project_files(&snapshot);
+        let files = snapshot.iter_file_views(is_included).filter(|FileMatch { view: file, entry, .. }| {
+            let opened_file = opened_files.get_file(entry);
+            let private = opened_file.and_then(|opened| opened.private.as_deref());
+            let private_tags = private.map(|private| Vec::from_iter(private.tags.iter().map(String::as_str)));
             is_match(&FileAttributes {
-                name: file.name,
+                name: private.map_or(file.name, |private| &private.name),
+                project_id: opened_file
+                    .map(|opened| opened.project_id)
+                    .filter(|&id| labels.get_name(id, entry.author()).is_some()),
                 sharing_device: file.file_id.device(),
                 size_bytes: file.size_bytes,
-                tags: &file.tags,
+                tags: private_tags.as_ref().unwrap_or(&file.tags),
                 shared_at: file.shared_at_unix_seconds,
                 is_held: &|| held_ids.contains(&file.file_id),
             })
         });
         // A row is a third of the size of a view, and only the rows of the page are decoded again.
-        let rows: Vec<_> =
-            files.map(|file| ((Reverse(get_priority(&file.view)), file.view.name), (file.state, file.entry))).collect();
+        let rows = Vec::from_iter(files.map(|FileMatch { state, entry, view }| {
+            let (priority, name) = match order {
+                FileOrder::Name => (0, view.name),
+                FileOrder::PrivateName => {
+                    (0, opened_files.get_description(entry).map_or(view.name, |private| &private.name))
+                }
+                FileOrder::Newest => (view.shared_at_unix_seconds, view.name),
+                FileOrder::Largest => (view.size_bytes, view.name),
+            };
+            ((Reverse(priority), name), (state, entry))
+        }));
         let match_count = rows.len();
         let files = select_page(rows, page, |(_, entry)| entry.file_id());
         let files = files.map(|(state, entry)| (state, entry.clone())).collect();
-        FileSelection { files, snapshot, member_names, match_count }
+        FileSelection { files, snapshot, member_names, opened_files, labels, match_count }
     }
 
     fn list_held_files(&self) -> HashSet<FileId> {

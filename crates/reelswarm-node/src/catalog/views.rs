@@ -1,9 +1,11 @@
 //! Results of queries about files and members. Their serialized field names are part of the local API.
 
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::ProjectId;
 use serde::{Deserialize, Serialize};
 
-/// A live file. Every field is a function of the entry set, so members with equal entries have equal values.
+/// A live file. Every field but the private ones is a function of the entry set, so members with equal entries have equal
+/// values.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileSummary {
     pub file_id: FileId,
@@ -21,13 +23,28 @@ pub struct FileSummary {
     /// Present if the file was shared as the next version of another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version_number: Option<u32>,
+    /// Present if only a project gets the key. `name` is then a placeholder, and `tags` is empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project_id: Option<ProjectId>,
+    /// Its name. Absent if the sharer has never been in it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<String>,
+    /// Present if this device has the key of a project file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private_name: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private_tags: Option<Vec<String>>,
 }
 
-/// One version of a file. Like a [`FileSummary`], it is a function of the entry set.
+/// One version of a file. Like a [`FileSummary`], it is a function of the entry set, except for `private_name`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VersionSummary {
     pub file_id: FileId,
     pub name: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private_name: Option<String>,
     pub version_number: u32,
     pub size_bytes: u64,
     pub shared_at: u64,

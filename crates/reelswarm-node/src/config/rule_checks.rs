@@ -35,6 +35,7 @@ impl RuleDefinition for Subscription {
         // A filter of a later release appears only if it is set, so that the IDs of existing rules stay.
         let mut identity = vec![json!(self.tag), json!(self.sharer), json!(self.pattern)];
         identity.extend(self.addressed.then(|| json!("addressed")));
+        identity.extend(self.project.as_ref().map(|project| json!({ "project": project })));
         identity
     }
 }

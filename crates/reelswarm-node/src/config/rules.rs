@@ -20,6 +20,9 @@ pub struct Subscription {
     pub tag: Option<Label>,
     /// A name or an ID prefix. The rule stays with the member whom it first denotes.
     pub sharer: Option<Label>,
+    /// A name or an ID prefix. Earlier releases refuse the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<Label>,
     pub pattern: Option<NamePattern>,
     /// The priority of the jobs.
     #[serde(default)]
@@ -49,6 +52,12 @@ pub struct Watch {
     /// Replaces each symbolic link that leaves a shared subdirectory with its target. Earlier releases refuse the key.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub follow_links: bool,
+    /// A name or an ID prefix. An earlier release refuses the key, and so does not share with the whole group instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<Label>,
+    /// States that the whole group is meant, which an admin can require.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub everyone: bool,
 }
 
 impl Watch {
@@ -70,7 +79,7 @@ fn deserialize_tags<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<La
     Ok(tags)
 }
 
-/// A tag or a member name, without surrounding whitespace.
+/// A tag, or the name of a member or project, without surrounding whitespace.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Label(String);
@@ -91,7 +100,7 @@ impl TryFrom<String> for Label {
 
     fn try_from(text: String) -> Result<Self, String> {
         if !(1..=MAX_LABEL_BYTES).contains(&text.trim().len()) {
-            return Err(format!("the tag or member name {text:?} must have 1 to {MAX_LABEL_BYTES} bytes"));
+            return Err(format!("the tag or name {text:?} must have 1 to {MAX_LABEL_BYTES} bytes"));
         }
         if split_tags(&text).next().is_none() {
             return Err(format!("{text:?} has only commas; write a list of tags as \"cuts, dailies\""));

@@ -34,6 +34,7 @@ impl ReplicaHandle {
             match (entry.kind(), entry.file_id()) {
                 (EntryKind::Offer | EntryKind::Share | EntryKind::Grant, Some(id)) => send_event(IndexEvent::File(id)),
                 (EntryKind::Admit | EntryKind::Rekey, _) => send_event(IndexEvent::Epoch),
+                (EntryKind::Project, _) => send_event(IndexEvent::Unspecified),
                 (EntryKind::Retract | EntryKind::Abandon, _) => send_event(IndexEvent::Retraction),
                 _ => {}
             }

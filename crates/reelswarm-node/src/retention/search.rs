@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{EntryKind, VerifiedEntry};
+use reelswarm_log::{EntryKind, ResolveError, VerifiedEntry, are_names_equivalent};
 use reelswarm_proto::replica;
 use tokio::time::timeout;
 
 use super::views::RecoverableFile;
 use super::{HeldFile, is_retracted_file};
 use crate::blocking::run_blocking;
-use crate::catalog::{CandidateKind, NamedDevice, is_candidate, name_devices, select_candidate};
+use crate::catalog::{
+    CandidateKind, NamedDevice, is_candidate, may_be_later_cut, name_devices, read_entry_file, select_candidate,
+};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::ReplicaHandle;
 use crate::rpc::{RetentionRequest, RpcClient};
@@ -29,6 +31,8 @@ pub(crate) struct Finding {
     entries: Vec<VerifiedEntry>,
     holders: Vec<DeviceId>,
     is_unconfirmed: bool,
+    /// The placeholder of a project file whose private name is in `file`.
+    public_name: Option<String>,
 }
 
 impl Finding {
@@ -46,9 +50,29 @@ impl Finding {
                 entries: entries.to_vec(),
                 holders: vec![holder],
                 is_unconfirmed: replica.log().is_recovery_unconfirmed(file.file_id),
+                public_name: None,
                 file,
             })
         })
+    }
+
+    fn get_share(&self) -> &VerifiedEntry {
+        self.entries.iter().find(|entry| entry.kind() == EntryKind::Share).expect("`file` describes a Share")
+    }
+
+    /// Call it once every holder has answered, since only some may have the `Grant` with this device's key.
+    fn decrypt_name(&mut self, replica: &ReplicaHandle) {
+        if self.file_key.is_some()
+            && self.get_share().read_project_id().is_some()
+            && let Some(file) =
+                replica.read_replica(|replica| read_entry_file(replica, self.get_share(), &self.entries))
+        {
+            (self.file.name, self.public_name) = (file.name, file.public_name);
+        }
+    }
+
+    fn is_match(&self, selector: &str) -> bool {
+        self.public_name.iter().chain([&self.file.name]).any(|name| is_candidate(self.file.file_id, name, selector))
     }
 }
 
@@ -108,12 +132,23 @@ impl RecoverySearch {
 
     /// Finds the file with the ID, the name or the ID prefix `selector`.
     pub async fn find_file(mut self, selector: &str) -> Result<Recovery, NodeError> {
-        self.selector = Some(selector.to_owned());
+        // Any text but a full ID may be a private name, which must reach no other device.
+        let is_private =
+            selector.parse::<FileId>().is_err() && self.rpc.replica().read_log(|log| !log.get_projects().is_empty());
+        self.selector = (!is_private).then(|| selector.to_owned());
         self.ask_devices().await;
+        let other_findings = Vec::from_iter(self.findings.extract_if(.., |_, finding| !finding.is_match(selector)));
         let file_id = match selector.parse() {
             Ok(file_id) if self.findings.contains_key(&file_id) => file_id,
             _ => self.resolve_selector(selector)?,
         };
+        if is_private {
+            self.check_unreadable_files(selector, file_id, other_findings.iter().map(|(_, finding)| finding))?;
+            // Without a selector, the devices have left out their cached copies.
+            self.selector = Some(file_id.to_string());
+            self.findings.values_mut().for_each(|finding| finding.holders.clear());
+            self.ask_devices().await;
+        }
         let Finding { file, file_key, entries, mut holders, .. } =
             self.findings.remove(&file_id).expect("`file_id` is a key of `findings`");
         let file_key = file_key.ok_or_else(|| {
@@ -127,6 +162,22 @@ impl RecoverySearch {
         holders.retain(|&holder| holder != self.rpc.replica().device_id());
         let share = entries.into_iter().find(|entry| entry.kind() == EntryKind::Share);
         Ok(Recovery { file, file_key, share, holders })
+    }
+
+    /// Fails if `selector` is the private name of `file_id`, and may be that of a later file among `others` too.
+    fn check_unreadable_files<'a>(
+        &self,
+        selector: &str,
+        file_id: FileId,
+        others: impl Iterator<Item = &'a Finding>,
+    ) -> Result<(), ResolveError> {
+        let (finding, replica) = (&self.findings[&file_id], self.rpc.replica());
+        let is_later = |other: &Finding| {
+            replica.read_log(|log| may_be_later_cut(log, replica.device_id(), other.get_share(), finding.get_share()))
+        };
+        let is_uncertain = are_names_equivalent(&finding.file.name, selector)
+            && others.filter(|other| other.file_key.is_none()).any(is_later);
+        if is_uncertain { Err(ResolveError::UnreadableName { query: selector.into(), file_id }) } else { Ok(()) }
     }
 
     fn resolve_selector(&self, selector: &str) -> Result<FileId, NodeError> {
@@ -150,7 +201,10 @@ impl RecoverySearch {
             };
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
-        let candidates = self.findings.iter().map(|(&file_id, finding)| (file_id, Some(finding.file.name.as_str())));
+        let candidates = self.findings.iter().map(|(&file_id, finding)| {
+            let public_name = finding.public_name.as_deref().filter(|name| are_names_equivalent(name, selector));
+            (file_id, public_name.or(Some(finding.file.name.as_str())))
+        });
         select_candidate(candidates, selector, &RECOVERABLE_FILES)
     }
 
@@ -182,6 +236,10 @@ impl RecoverySearch {
                 self.silent_ids.extend((!is_complete).then_some(holder));
                 self.add_findings(findings);
             }
+        }
+        for finding in self.findings.values_mut() {
+            finding.decrypt_name(self.rpc.replica());
+            tokio::task::consume_budget().await;
         }
     }
 

@@ -7,12 +7,12 @@ use reelswarm_crypto::FileId;
 use reelswarm_crypto::FileKey;
 use reelswarm_crypto::SealedDigest;
 use reelswarm_crypto::ShareKind;
-use reelswarm_log::FileDescription;
 use reelswarm_log::FileState;
+use reelswarm_log::{Audience, FileDescription};
 use reelswarm_proto::replica::{self, Command, CommandOutput};
 
 use super::{ShareState, ShareStatus, Shares, UnreachableHolder};
-use crate::catalog::check_file_state;
+use crate::catalog::{check_file_state, find_project_name};
 use crate::error::NodeError;
 use crate::wall_clock::get_unix_seconds;
 
@@ -24,6 +24,7 @@ pub struct ShareDescription {
     pub tags: Vec<String>,
     pub copy_count: u8,
     pub replaced_id: Option<FileId>,
+    pub audience: Option<Audience>,
 }
 
 impl Shares {
@@ -49,6 +50,11 @@ impl Shares {
                 file_id,
                 state,
                 reason,
+                project: replica
+                    .log()
+                    .get_file_audience(file_id)
+                    .project_id()
+                    .and_then(|id| find_project_name(replica.log(), id, file_id)),
                 required_copy_count: 0,
                 copies_by_site: BTreeMap::new(),
                 key_holders: None,
@@ -94,11 +100,11 @@ impl Shares {
         if self.replica.has_reconciled() {
             self.replica.wait_until_synced().await;
         }
-        let ShareDescription { name, size_bytes, kind, tags, copy_count, replaced_id } = description;
+        let ShareDescription { name, size_bytes, kind, tags, copy_count, replaced_id, audience } = description;
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
         let name = description.name.clone();
-        match self.replica.run_command(Command::BeginShare { description, replaced_id, audience: None }).await? {
+        match self.replica.run_command(Command::BeginShare { description, replaced_id, audience }).await? {
             CommandOutput::ShareBegun { file_id, file_key } => {
                 self.state.monitor.add_share(file_id, name);
                 Ok((file_id, file_key))

@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, HashMap};
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::{FileState, Log, MemberId};
+use reelswarm_proto::replica::{FileDurability, Replica};
 
 use super::Shares;
 use super::key_survey::KeySurvey;
 use super::views::{AtRiskFile, KeyHolders};
-use crate::catalog::list_file_ids;
+use crate::catalog::{find_file_name, list_file_ids};
 use crate::rpc::RpcClient;
 use crate::text::abbreviate_id;
 
@@ -16,7 +17,9 @@ impl Shares {
     /// Returns the files with too few pinned copies, those with the fewest first.
     pub fn list_at_risk_files(&self) -> Vec<AtRiskFile> {
         let (file_ids, mut files) = (list_file_ids(&self.replica, |state| state == FileState::Live), Vec::new());
-        self.replica.read_in_batches(&file_ids, |replica, file_ids| files.extend(replica.list_files_at_risk(file_ids)));
+        self.replica.read_in_batches(&file_ids, |replica, file_ids| {
+            files.extend(replica.list_files_at_risk(file_ids).into_iter().map(|file| add_private_name(replica, file)));
+        });
         files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
         files.into_iter().map(AtRiskFile::from).collect()
     }
@@ -41,7 +44,10 @@ impl Shares {
         files.iter_mut().for_each(|file| file.key_holders = holders_by_file.remove(&file.file_id));
         let copy_risk_count = files.len();
         for (file_id, holders) in holders_by_file.into_iter().filter(|(_, holders)| holders.is_at_risk()) {
-            let Some(file) = self.replica.read_replica(|replica| replica.get_file_durability(file_id)) else {
+            let Some(file) = self
+                .replica
+                .read_replica(|replica| Some(add_private_name(replica, replica.get_file_durability(file_id)?)))
+            else {
                 continue;
             };
             files.push(AtRiskFile { key_holders: Some(holders), ..file.into() });
@@ -52,19 +58,28 @@ impl Shares {
     }
 }
 
+fn add_private_name(replica: &Replica, file: FileDurability) -> FileDurability {
+    FileDurability { name: find_file_name(replica, file.file_id).unwrap_or(file.name), ..file }
+}
+
 /// A device that answered recently counts as reachable without a dial, since it may accept no connections.
 async fn describe_key_holders(rpc: &RpcClient, mut survey: KeySurvey) -> HashMap<FileId, KeyHolders> {
     let required_member_count = survey.index.required_member_count();
     let probe_device =
         |device_id| async move { rpc.replica().is_reachable(device_id) || rpc.probe_device(device_id).await };
     survey.probe_holders(rpc, required_member_count, &BTreeSet::new(), probe_device).await;
-    let mut holders_by_file = HashMap::new();
+    let (mut holders_by_file, mut audience_sizes) = (HashMap::new(), HashMap::new());
     for group in &survey.groups {
         let member_ids = survey.index.list_members(&group.holders);
         let (member_count, reachable_member_count) = (member_ids.len(), group.reachable_members.len());
-        let holders = KeyHolders { member_count, reachable_member_count, required_member_count, advice: None };
         rpc.replica()
             .visit_with_log(&group.file_ids, |log, file_id| {
+                // No reshare could give a second member the keys of a project that has one.
+                let audience_size = audience_sizes.entry(log.get_file_audience(file_id));
+                let audience_size =
+                    *audience_size.or_insert_with_key(|&audience| log.list_audience_members(audience).len());
+                let required_member_count = required_member_count.min(audience_size.max(1));
+                let holders = KeyHolders { member_count, reachable_member_count, required_member_count, advice: None };
                 let advice =
                     holders.is_at_risk().then(|| compose_advice(log, file_id, &member_ids, &group.reachable_members));
                 holders_by_file.insert(file_id, KeyHolders { advice, ..holders });
@@ -92,6 +107,7 @@ fn compose_advice(log: &Log, file_id: FileId, member_ids: &[MemberId], reachable
     if Some(*holder) == sharer {
         format!("{cause}; ask {name:?} to run `reelswarm reshare {short_id}`")
     } else {
-        format!("{cause}; ask {name:?} to run `reelswarm fetch {short_id}` and to share the output")
+        let suffix = log.get_file_audience(file_id).project_id().map_or("", |_| " with --project");
+        format!("{cause}; ask {name:?} to run `reelswarm fetch {short_id}` and to share the output{suffix}")
     }
 }

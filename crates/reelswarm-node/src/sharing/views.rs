@@ -22,6 +22,9 @@ pub struct ShareStatus {
     pub state: ShareState,
     /// What is missing while the share is pending, or why it failed.
     pub reason: Option<String>,
+    /// Absent if the whole group gets the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<String>,
     pub required_copy_count: usize,
     /// Pinned copies on different machines, except those of holders that have been away for their repair delay.
     pub copies_by_site: BTreeMap<String, usize>,

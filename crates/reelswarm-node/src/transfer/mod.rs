@@ -104,6 +104,8 @@ pub struct ShareOptions {
     pub link_policy: LinkPolicy,
     /// The file whose next version this share is.
     pub replaced_id: Option<FileId>,
+    /// `None` if the user has named none.
+    pub audience: Option<reelswarm_log::Audience>,
     /// Identifies the item of a watch. `None` for a share by command.
     pub origin: Option<PathBuf>,
 }

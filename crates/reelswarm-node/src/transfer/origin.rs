@@ -7,7 +7,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::MAX_FILE_RECORD_BYTES;
 
 use super::Transfers;
 
@@ -24,14 +23,18 @@ impl Transfers {
         let record = catalog.get_share_entry(file_id)?.open_file_record(&file_key)?.ok()?;
         let mark = self.compute_origin_mark(origin);
         let has_mark = record.windows(MARK_BYTES).any(|window| window == mark);
-        (has_mark || record.len() < MAX_FILE_RECORD_BYTES).then_some(has_mark)
+        (has_mark || record.len() < self.get_record_limit(file_id)).then_some(has_mark)
     }
 
     /// An empty `record` stays empty, because a reader would take the mark for its content.
-    pub(super) fn append_origin_mark(&self, record: &mut Vec<u8>, origin: &Path) {
-        if !record.is_empty() && record.len() + MARK_BYTES <= MAX_FILE_RECORD_BYTES {
+    pub(super) fn append_origin_mark(&self, file_id: FileId, record: &mut Vec<u8>, origin: &Path) {
+        if !record.is_empty() && record.len() + MARK_BYTES <= self.get_record_limit(file_id) {
             record.extend(self.compute_origin_mark(origin));
         }
+    }
+
+    pub(super) fn get_record_limit(&self, file_id: FileId) -> usize {
+        self.context.replica.read_log(|log| log.get_file_audience(file_id)).get_record_limit()
     }
 
     /// An Ed25519 signature is deterministic.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use reelswarm_crypto::{FileId, FileKey, PieceLayout};
 use reelswarm_log::FileState;
 use reelswarm_proto::transfer::{FileUse, TransferKind};
-use reelswarm_store::{DatabaseBatch, PieceCopy, Source, StoredCopy};
+use reelswarm_store::{DatabaseBatch, PieceCopy, Source, StoredCopy, shorten_file_record};
 use tokio_util::sync::CancellationToken;
 
 use super::delta::RecipeWriter;
@@ -45,16 +45,19 @@ impl Transfers {
     /// Returns as soon as the file can be fetched. Sealing continues in the background.
     /// Also returns warnings about the metadata that the share lacks.
     pub async fn start_share(&self, options: ShareOptions) -> Result<(FileId, Vec<String>), NodeError> {
-        let ShareOptions { path, name, tags, copy_count, link_policy, replaced_id, origin } = options;
+        let ShareOptions { path, name, tags, copy_count, link_policy, replaced_id, audience, origin } = options;
         let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
             NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
         })?;
+        let replica = &self.context.replica;
+        let selected = replica.read_log(|log| log.select_audience(replica.device_id(), audience, replaced_id))?;
         let open_source = move || {
             let source = Source::open_with_policy(&path, link_policy)?.with_digest_table();
             source.build_reference().map(|reference| (source, reference))
         };
         let (source, reference) = run_blocking(open_source).await?;
-        let warnings = source.warnings().to_vec();
+        let mut warnings = source.warnings().to_vec();
+        warnings.extend(shorten_file_record(&mut source.encode_file_record(), selected.get_record_limit()));
         warnings.iter().for_each(|reason| tracing::warn!(?name, ?reason, "a share lacks metadata"));
         let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
         let description = ShareDescription {
@@ -64,6 +67,7 @@ impl Transfers {
             tags,
             copy_count,
             replaced_id,
+            audience,
         };
 
         // A task of its own, so that a client that disconnects cannot leave an offer without an outcome.
@@ -191,8 +195,9 @@ impl Transfers {
         });
         let SealedContent { manifest_root, digest, mut record } =
             self.run_until_withdrawn(seal.file_id, self.run_passes(seal, sealer, source)).await?;
+        shorten_file_record(&mut record, self.get_record_limit(seal.file_id));
         if let Some(origin) = &seal.intent.origin {
-            self.append_origin_mark(&mut record, OsStr::from_bytes(origin).as_ref());
+            self.append_origin_mark(seal.file_id, &mut record, OsStr::from_bytes(origin).as_ref());
         }
         self.context.shares.finish_share(seal.file_id, manifest_root, file_key.seal_digest(digest), record).await
     }

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{
-    Author, FileRef, FileState, Log, PrivateDescription, VerifiedEntry, VersionError, are_names_equivalent,
-};
+use reelswarm_log::{Author, FileRef, Log, PrivateDescription, VerifiedEntry, VersionError, are_names_equivalent};
 
 use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
 use crate::durability::NeededCopies;
@@ -93,10 +91,14 @@ impl Replica {
     pub fn has_compacted_share(&self, selector: &str) -> bool {
         self.maintenance.compacted_entries.iter_entries().any(|entry| {
             let has_private_name = || {
-                self.open_description(entry, &[]).is_some_and(|private| are_names_equivalent(&private.name, selector))
+                let entries = self.maintenance.compacted_entries.iter_entries();
+                let entries = Vec::from_iter(entries.filter(|other| other.file_id() == entry.file_id()).cloned());
+                self.open_description(entry, &entries)
+                    .is_some_and(|private| are_names_equivalent(&private.name, selector))
             };
             self.core.log.is_wrongly_compacted(entry)
-                && (entry.view_file().is_some_and(|file| file.matches_selector(selector)) || has_private_name())
+                && (entry.view_file().is_some_and(|file| file.matches_selector(selector))
+                    || (entry.read_project_id().is_some() && has_private_name()))
         })
     }
 
@@ -109,11 +111,8 @@ impl Replica {
     ) -> Option<PrivateDescription> {
         let (log, file_id) = (&self.core.log, entry.file_id()?);
         self.core.keyring.open_description(log, entry, || {
-            let mut entries = [std::slice::from_ref(entry), &log.list_file_entries(file_id), kept_entries].concat();
-            if log.get_file_state(file_id) == FileState::Retracted {
-                let compacted_entries = self.maintenance.compacted_entries.iter_entries();
-                entries.extend(compacted_entries.filter(|other| other.file_id() == Some(file_id)).cloned());
-            }
+            let mut entries = [kept_entries, &log.list_file_entries(file_id)].concat();
+            entries.extend((!entries.contains(entry)).then(|| entry.clone()));
             entries
         })
     }

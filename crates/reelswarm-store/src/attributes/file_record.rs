@@ -82,6 +82,25 @@ impl FileRecord {
     }
 }
 
+/// Leaves the largest attributes out of the `encoded` record until it has at most `max_bytes`. Returns a warning for each.
+pub fn shorten_file_record(encoded: &mut Vec<u8>, max_bytes: usize) -> Vec<String> {
+    let Some(mut record) = FileRecord::decode(encoded).filter(|_| encoded.len() > max_bytes) else { return Vec::new() };
+    let mut warnings = Vec::new();
+    while encoded.len() > max_bytes
+        && let Some(Attribute { name, value }) = record.attributes.pop()
+    {
+        record.is_truncated = true;
+        *encoded = record.encode();
+        warnings.push(format!(
+            "attribute {:?} is not shared: it has {} bytes, and a single file of a project keeps {max_bytes} bytes of \
+             attributes; share a directory that contains the file",
+            String::from_utf8_lossy(&name),
+            value.len()
+        ));
+    }
+    warnings
+}
+
 /// What the output of a single file gets before it appears.
 #[derive(Default)]
 pub struct FileMetadata {

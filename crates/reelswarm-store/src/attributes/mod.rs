@@ -11,8 +11,8 @@ mod table;
 mod tests;
 
 pub(crate) use extended::AttributeSnapshot;
-pub use file_record::FileMetadata;
 pub(crate) use file_record::FileRecord;
+pub use file_record::{FileMetadata, shorten_file_record};
 pub use status::set_modified_time;
 pub(crate) use status::{build_timestamps, report_losses};
 pub(crate) use table::{TABLE_NAME, TableEncoder, apply_table};

@@ -25,6 +25,9 @@ pub enum AutomationCommand {
         /// Only shares of this member, given by name or ID; a later member with that name does not count
         #[arg(long, value_name = "MEMBER", value_parser = parse_text::<Label>)]
         sharer: Option<Label>,
+        /// Only shares in this project, by its present members
+        #[arg(long, value_name = "NAME", value_parser = parse_text::<Label>)]
+        project: Option<Label>,
         /// Only names that match this pattern, such as '*.mov'
         #[arg(long, value_parser = parse_text::<NamePattern>)]
         pattern: Option<NamePattern>,
@@ -65,6 +68,12 @@ pub enum AutomationCommand {
         /// Replace each symbolic link that leaves a shared subdirectory with its target
         #[arg(long)]
         follow_links: bool,
+        /// Give the keys, names and tags only to the members of this project
+        #[arg(long, value_name = "NAME", value_parser = parse_text::<Label>)]
+        project: Option<Label>,
+        /// Share with the whole group; needed after `reelswarm project require`
+        #[arg(long, conflicts_with = "project")]
+        everyone: bool,
     },
     /// List the watched directories, or resume one
     Watches {
@@ -93,8 +102,8 @@ fn parse_text<T: TryFrom<String, Error = String>>(text: &str) -> Result<T, Strin
 
 pub async fn run_command(session: &Session, command: AutomationCommand) -> CommandResult {
     match command {
-        AutomationCommand::Subscribe { directory, tag, sharer, pattern, priority, include_existing, addressed } => {
-            let rule = Subscription { directory, tag, sharer, pattern, priority, include_existing, addressed };
+        AutomationCommand::Subscribe { directory, tag, sharer, project, pattern, priority, include_existing, addressed } => {
+            let rule = Subscription { directory, tag, sharer, project, pattern, priority, include_existing, addressed };
             let hint = "`reelswarm jobs` shows what it fetches.";
             session.print_reply(rule, |status| format!("Subscription {} is active. {hint}", status.rule_id)).await
         }
@@ -102,9 +111,19 @@ pub async fn run_command(session: &Session, command: AutomationCommand) -> Comma
         AutomationCommand::Unsubscribe { rule_id } => {
             session.print_reply(RemoveSubscription { rule_id }, |_| "Removed the subscription.".to_owned()).await
         }
-        AutomationCommand::Watch { directory, tags, pattern, quiet_period, include_existing, follow_links } => {
+        AutomationCommand::Watch {
+            directory,
+            tags,
+            pattern,
+            quiet_period,
+            include_existing,
+            follow_links,
+            project,
+            everyone,
+        } => {
             let quiet_period = quiet_period.map_or(Watch::get_default_quiet_period(), |seconds| seconds.0);
-            let rule = Watch { directory, tags, pattern, quiet_period, include_existing, follow_links };
+            let rule =
+                Watch { directory, tags, pattern, quiet_period, include_existing, follow_links, project, everyone };
             let hint =
                 format!("It shares an item after {} without a change.", humantime::format_duration(quiet_period));
             session.print_reply(rule, |status| format!("Watch {} is active. {hint}", status.rule_id)).await
@@ -146,6 +165,7 @@ fn render_rules<R>(reply: &RuleList<R>, describe_rule: fn(&R) -> [String; 2], em
 /// Returns the directory and the options.
 pub fn describe_subscription(rule: &Subscription) -> [String; 2] {
     let mut options = Vec::from_iter(rule.tag.as_ref().map(|tag| format!("tag {tag}")));
+    options.extend(rule.project.as_ref().map(|project| format!("project {project}")));
     options.extend(rule.sharer.as_ref().map(|sharer| format!("sharer {sharer}")));
     options.extend(rule.pattern.as_ref().map(|pattern| format!("pattern {pattern}")));
     options.extend(rule.addressed.then(|| "addressed".to_owned()));
@@ -157,6 +177,8 @@ pub fn describe_subscription(rule: &Subscription) -> [String; 2] {
 pub fn describe_watch(rule: &Watch) -> [String; 2] {
     let mut options: Vec<_> = rule.tags.iter().map(|tag| format!("tag {tag}")).collect();
     options.extend(rule.pattern.as_ref().map(|pattern| format!("pattern {pattern}")));
+    options.extend(rule.project.as_ref().map(|project| format!("project {project}")));
+    options.extend(rule.everyone.then(|| "everyone".to_owned()));
     options.push(format!("quiet period {}", humantime::format_duration(rule.quiet_period)));
     options.extend(rule.follow_links.then(|| "follows links".to_owned()));
     [rule.directory.display().to_string(), options.join(", ")]

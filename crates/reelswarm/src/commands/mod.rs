@@ -13,6 +13,7 @@ mod keys;
 mod launcher;
 mod membership;
 mod own_files;
+mod projects;
 mod queries;
 mod reading;
 mod removal;
@@ -34,6 +35,7 @@ pub use self::delivery::{DeliveryArguments, RecipientArguments, SendArguments};
 pub use self::devices::DevicesArguments;
 pub use self::installation::ServiceManager;
 pub use self::keys::{KeyStorageArguments, KeysCommand};
+pub use self::projects::ProjectCommand;
 pub use self::sites::SiteCommand;
 use crate::arguments::{ClientCommand, Command, InvitationsCommand, SharesCommand};
 use crate::output::{Failure, Format, print_diagnostic};
@@ -124,6 +126,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Reshare(selector) => own_files::reshare_files(session, selector).await,
         ClientCommand::Members => membership::list_members(session).await,
         ClientCommand::Devices(arguments) => devices::list_devices(session, arguments).await,
+        ClientCommand::Project(command) => projects::run_command(session, command).await,
         ClientCommand::Site(command) => sites::run_command(session, command).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
         ClientCommand::Invitations { command: None } => membership::list_invitations(session).await,

@@ -13,8 +13,8 @@ use crate::output::text::{format_count, format_sharer_counts};
 use crate::session::{Session, confirm_action};
 
 impl From<OwnFileArguments> for OwnFileSelector {
-    fn from(OwnFileArguments { files, tag, older_than, dry_run }: OwnFileArguments) -> Self {
-        Self { file: None, files, tag, older_than_seconds: older_than, is_dry_run: dry_run }
+    fn from(OwnFileArguments { files, tag, project, older_than, dry_run }: OwnFileArguments) -> Self {
+        Self { file: None, files, tag, project, older_than_seconds: older_than, is_dry_run: dry_run }
     }
 }
 

@@ -70,12 +70,13 @@ pub async fn list_files(session: &Session, arguments: ListArguments) -> CommandR
         search: Some(arguments.words.join(" ")),
         sharer: arguments.sharer,
         tag: arguments.tag,
+        project: arguments.project,
         min_size_bytes: arguments.min_size,
         max_size_bytes: arguments.max_size,
         min_shared_at: arguments.newer_than.map(convert_age),
         max_shared_at: arguments.older_than.map(convert_age),
         is_held: arguments.held.then_some(true),
-        order: FileOrder::Name,
+        order: if session.format == Format::Json { FileOrder::Name } else { FileOrder::PrivateName },
         offset: arguments.offset,
         limit: arguments.limit,
     };
@@ -97,14 +98,16 @@ pub fn render_files(files: &[FileSummary], empty_text: &str) -> String {
     let rows = files.iter().map(|file| {
         [
             abbreviate_id(file.file_id),
-            file.name.clone() + if file.is_directory { "/" } else { "" },
+            file.private_name.as_ref().unwrap_or(&file.name).clone() + if file.is_directory { "/" } else { "" },
             if file.is_conflicted { "conflicted".to_owned() } else { format_size(file.size_bytes) },
             file.sharer.clone() + if file.is_unconfirmed { " (removed device, unconfirmed)" } else { "" },
             format_timestamp(file.shared_at),
-            file.tags.join(", "),
+            file.private_tags.as_ref().unwrap_or(&file.tags).join(", "),
+            file.project.clone().or(file.project_id.map(|_| "(unconfirmed)".to_owned())).unwrap_or_default(),
         ]
     });
-    render_table(["ID", "NAME", "SIZE", "SHARER", "SHARED", "TAGS"], rows, empty_text)
+    let project_heading = if files.iter().any(|file| file.project_id.is_some()) { "PROJECT" } else { "" };
+    render_table(["ID", "NAME", "SIZE", "SHARER", "SHARED", "TAGS", project_heading], rows, empty_text)
 }
 
 pub async fn list_versions(session: &Session, file: String) -> CommandResult {
@@ -114,7 +117,8 @@ pub async fn list_versions(session: &Session, file: String) -> CommandResult {
             [
                 version.version_number.to_string(),
                 abbreviate_id(version.file_id),
-                version.name.clone() + if version.is_directory { "/" } else { "" },
+                version.private_name.as_ref().unwrap_or(&version.name).clone()
+                    + if version.is_directory { "/" } else { "" },
                 format_size(version.size_bytes),
                 format_timestamp(version.shared_at),
                 describe_version(version),

@@ -54,7 +54,7 @@ fn list_cells(record: &AuditRecord, has_full_ids: bool) -> [String; 7] {
         record.member.clone().unwrap_or_default(),
         format_id(record.device_id.to_string()),
         format_id(record.file_id.map(|file_id| file_id.to_string()).unwrap_or_default()),
-        record.file_name.clone().unwrap_or_default(),
+        record.private_name.clone().or(record.file_name.clone()).unwrap_or_default(),
         record.detail.clone(),
     ]
 }

@@ -20,7 +20,7 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECTION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
-    let ShareArguments { path, name, tags, copies, follow_links, replaces, to, wait } = arguments;
+    let ShareArguments { path, name, tags, copies, follow_links, replaces, project, everyone, to, wait } = arguments;
     let start_time = Instant::now();
     let request = ShareFile {
         path,
@@ -30,6 +30,8 @@ pub async fn share_file(session: &Session, arguments: ShareArguments) -> Command
         follow_links,
         replaces,
         recipients: to.recipients,
+        project,
+        everyone,
         timeout_seconds: wait.timeout,
     };
     let mut status = session.client.send_request(request).await?;
@@ -112,6 +114,7 @@ pub async fn print_share_status(session: &Session, file: String) -> CommandResul
 fn render_share_status(status: &ShareStatus) -> String {
     let copy_count: usize = status.copies_by_site.values().sum();
     let mut fields = vec![("File", status.file_id.to_string()), ("State", format_variant(status.state))];
+    fields.extend(status.project.clone().map(|project| ("Project", project)));
     fields.extend(status.reason.clone().map(|reason| ("Reason", reason)));
     fields.push(("Copies", format!("{copy_count} pinned, {} required", status.required_copy_count)));
     fields.extend(status.recipient_count.map(|count| ("Sent to", format_count(count, "recipient"))));

@@ -23,6 +23,7 @@ pub async fn add_subscription(services: &Services, rule: Subscription) -> Result
             "a syncing or isolated device cannot tell new shares from existing ones; subscribe once it is ready";
         return Err(NodeError::refusal(message));
     }
+    rule.project.as_ref().map(|project| services.catalog.resolve_project(project.as_str())).transpose()?;
     let Some(sharer) = rule.sharer.clone() else { return services.automation.subscriptions.add_rule(rule).await };
     let sharer_id = services.catalog.resolve_member(sharer.as_str())?;
     let status = services.automation.subscriptions.add_rule(rule).await?;
@@ -44,6 +45,7 @@ pub async fn list_watches(services: &Services, _: ListWatches) -> Result<RuleLis
 }
 
 pub async fn add_watch(services: &Services, rule: Watch) -> Result<RuleStatus<Watch>, NodeError> {
+    rule.check_audience(&services.catalog)?;
     services.automation.watches.add_rule(rule).await
 }
 
@@ -54,5 +56,12 @@ pub async fn remove_watch(services: &Services, request: RemoveWatch) -> Result<C
 }
 
 pub async fn resume_watch(services: &Services, request: ResumeWatch) -> Result<RuleStatus<Watch>, NodeError> {
+    let status =
+        services.automation.watches.list_statuses().into_iter().find(|status| status.rule_id == request.rule_id);
+    if let Some(RuleStatus { rule, .. }) =
+        status.filter(|status| services.replica.read_log(|log| status.rule.lacks_audience(log)))
+    {
+        rule.check_audience(&services.catalog)?;
+    }
     services.automation.watches.resume_rule(request.rule_id).await
 }

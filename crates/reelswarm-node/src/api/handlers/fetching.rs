@@ -24,7 +24,7 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));
     let volume = ExpectedVolume::inspect(request.path.clone());
     let file_id = services.resolve_fetched(&request.file, request.latest).await?;
-    let name = services.replica.wait_until(|| services.catalog.get_file_name(file_id).map(Ok));
+    let name = services.replica.wait_until(|| services.catalog.find_output_name(file_id));
     let name = services.run_transfer(
         file_id,
         services.deadline,
@@ -158,9 +158,9 @@ pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result
         services.catalog.require_confirmation(file_id)?;
     }
     let CreateJob { path, include, priority, should_write_mhl, .. } = request;
-    let name = services.catalog.get_file_name(file_id).ok_or_else(|| {
+    let name = services.catalog.find_output_name(file_id).unwrap_or_else(|| {
         let message = format!("the name of file {file_id} has not reached this device; add a name to the output path");
-        NodeError::new(ErrorKind::UnknownFile, message)
+        Err(NodeError::new(ErrorKind::UnknownFile, message))
     });
     let path = resolve_output_path(path, ready(name)).await?;
     let is_offline = services.freshness == Freshness::Local;

@@ -42,9 +42,12 @@ async fn select_files(
     selector: &OwnFileSelector,
     check_file: fn(&Replica, FileId) -> Result<(), ReplicaError>,
 ) -> Result<SelectedFiles, NodeError> {
-    let (catalog, has_filter) = (&services.catalog, selector.tag.is_some() || selector.older_than_seconds.is_some());
+    let (catalog, has_filter) = (
+        &services.catalog,
+        selector.tag.is_some() || selector.project.is_some() || selector.older_than_seconds.is_some(),
+    );
     if has_filter == (selector.file.is_some() || !selector.files.is_empty()) {
-        let message = "expected either `file` or `files`, or else `tag` or `older_than_seconds`";
+        let message = "expected either `file` or `files`, or else `tag`, `project` or `older_than_seconds`";
         return Err(NodeError::new(ErrorKind::Usage, message));
     }
     let mut file_ids = if has_filter { list_matching_files(services, selector).await? } else { Vec::new() };
@@ -88,6 +91,7 @@ async fn list_matching_files(services: &RequestContext, selector: &OwnFileSelect
     }
     let request = ListFiles {
         tag: selector.tag.clone(),
+        project: selector.project.clone(),
         max_shared_at: selector.older_than_seconds.map(|age| get_unix_seconds().saturating_sub(age.0.as_secs())),
         ..ListFiles::default()
     };

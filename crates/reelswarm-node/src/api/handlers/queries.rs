@@ -1,11 +1,9 @@
 //! Read-only views of the index and of the running transfers.
 
-use reelswarm_log::FileView;
-
 use super::fleet::list_fleet_warnings;
 use crate::api::Services;
 use crate::api::messages::{
-    FileOrder, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, ListVersions, SeederList,
+    FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, ListVersions, SeederList,
     TransferList, TransferSummary, VersionList,
 };
 use crate::api::search::FileFilter;
@@ -36,16 +34,12 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
 pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileSelection, NodeError> {
     let catalog = services.catalog.clone();
     let sharer_devices = request.sharer.as_deref().map(|sharer| catalog.list_sharer_devices(sharer)).transpose()?;
+    let project_id = request.project.as_deref().map(|project| catalog.resolve_project(project)).transpose()?;
     // A scan of a large index would delay the transfers that share this worker thread.
     let search = tokio::task::spawn_blocking(move || {
-        let filter = FileFilter::new(&request, sharer_devices);
-        let get_priority = |file: &FileView| match request.order {
-            FileOrder::Name => 0,
-            FileOrder::Newest => file.shared_at_unix_seconds,
-            FileOrder::Largest => file.size_bytes,
-        };
+        let filter = FileFilter::new(&request, sharer_devices, project_id);
         let page = request.offset..request.offset.saturating_add(request.limit.unwrap_or(usize::MAX));
-        catalog.search_files(|file| filter.is_match(file), get_priority, page)
+        catalog.search_files(|file| filter.is_match(file), request.order, page)
     });
     search.await.map_err(NodeError::other)
 }

@@ -21,11 +21,12 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
         Some(selector) => Some(services.resolve_with(|| versions.resolve_replaced(selector)).await?),
         None => None,
     };
+    let audience = services.catalog.resolve_audience(request.project.as_deref(), request.everyone)?;
     let recipients = match &request.recipients[..] {
         [] => None,
         selectors => {
             let own_id = services.replica.device_id();
-            let audience = services.replica.read_log(|log| log.select_audience(own_id, None, replaced_id))?;
+            let audience = services.replica.read_log(|log| log.select_audience(own_id, audience, replaced_id))?;
             Some(services.deliveries.resolve_recipients(selectors, audience, own_id).await?)
         }
     };
@@ -36,6 +37,7 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
         copy_count,
         link_policy,
         replaced_id,
+        audience,
         origin: None,
     };
     let (file_id, mut warnings) = services.transfers.start_share(options).await?;

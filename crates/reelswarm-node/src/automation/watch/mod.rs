@@ -2,6 +2,7 @@
 //!
 //! It polls, because network volumes deliver no reliable change events. The interval grows with the number of files.
 
+mod audience;
 mod directory;
 mod listing_time;
 mod marker;
@@ -99,6 +100,10 @@ impl Rule for Watch {
         publish_removal(environment, state_path, true).await;
     }
 
+    fn is_refinement(&self, other: &Self) -> bool {
+        Self { project: None, everyone: false, ..self.clone() } == *other
+    }
+
     async fn end_pause(&self, context: &RuleContext) -> Result<(), NodeError> {
         pause::end_pause(self, context).await
     }
@@ -115,6 +120,7 @@ impl Rule for Watch {
         watcher.record_outcome().await?;
         let mut rescan_time = Instant::now();
         loop {
+            watcher.wait_for_audience().await?;
             watcher.follow_log_until(context.wait_for_volume()).await?;
             watcher.check_not_paused().await?;
             let should_rescan = Instant::now() >= rescan_time;
@@ -390,10 +396,24 @@ impl Watcher<'_> {
         let tags = self.rule.tags.iter().map(Label::to_string).collect();
         let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
         let link_policy = LinkPolicy::new(self.rule.follow_links);
-        let replaced_id = self.select_replaced(path);
+        let audience = self.rule.resolve_audience(&self.context.environment.catalog)?;
+        // The versions of a file have one audience, so a change of the rule starts another stack.
+        let replaced_id = self.select_replaced(path).filter(|&file_id| {
+            audience.is_none_or(|audience| {
+                audience == self.context.environment.replica.read_log(|log| log.get_file_audience(file_id))
+            })
+        });
         let origin = Some(self.rule.build_origin(&path.file_name().unwrap_or_default().to_string_lossy()));
-        let options =
-            ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy, replaced_id, origin };
+        let options = ShareOptions {
+            path: path.to_owned(),
+            name: None,
+            tags,
+            copy_count,
+            link_policy,
+            replaced_id,
+            audience,
+            origin,
+        };
         let intent = self.build_intent(path, fingerprint, replaced_id.is_none()).await?;
         self.reconcile_with_log().await?;
         if !self.state.unknown_shares.is_empty() || !self.is_directory_unchanged().await {

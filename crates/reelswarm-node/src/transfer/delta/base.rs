@@ -112,11 +112,13 @@ pub fn select_base(
 fn list_candidates(replica: &ReplicaHandle, file_id: FileId, replaced_id: Option<FileId>) -> Option<Vec<FileId>> {
     let (name, mut files) = replica.read_replica(|replica| {
         let share = find_file(replica, file_id).filter(|file| file.size_bytes >= MIN_DELTA_FILE_BYTES)?;
-        let (name, size_bytes) = (share.name, share.size_bytes);
+        let (name, size_bytes, project_id) = (share.name, share.size_bytes, share.project_id);
         let sizes = size_bytes / MAX_SIZE_RATIO..=size_bytes * MAX_SIZE_RATIO;
         let copies = replica.list_local_copies().into_iter();
         let copies = copies.filter(|copy| (copy.is_complete || copy.has_output) && sizes.contains(&copy.size_bytes));
-        Some((name, Vec::from_iter(copies.filter_map(|copy| find_file(replica, copy.file_id)))))
+        let files = copies.filter_map(|copy| find_file(replica, copy.file_id));
+        // Every peer learns the ID of the base, and the readers which ranges it has in common with the share.
+        Some((name, Vec::from_iter(files.filter(|file| file.project_id.is_none() || file.project_id == project_id))))
     })?;
     files.retain(|file| file.state == FileState::Live);
     let get_rank = |file: &CatalogFile| {
