@@ -121,6 +121,8 @@ mod tests {
             device_id: DeviceId::from_bytes([1; 32]),
             file_id: None,
             file_name: None,
+            project: None,
+            private_name: None,
             detail: "x".repeat(detail_bytes as usize),
         };
         Segments::new(directory.path().into()).append_records([build_record(1, 0)]).unwrap();

@@ -48,7 +48,13 @@ async function sendRequest(route, options, isOffline) {
   const response = await fetch(`/v1/${route}`, { ...options, headers }).catch(throwConnectionError);
   const reply = await response.json().catch(throwConnectionError);
   if (!response.ok) throw new ApiError(reply.error);
+  for (const file of reply?.files ?? reply?.versions ?? []) revealName(file);
   return reply;
+}
+
+/** The page shows the private name and tags of a project file in place of its placeholder. */
+function revealName(file) {
+  if (file.private_name !== undefined) Object.assign(file, { name: file.private_name, tags: file.private_tags });
 }
 
 function throwConnectionError() {

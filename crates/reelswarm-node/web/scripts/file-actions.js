@@ -1,6 +1,7 @@
 // The commands on files, with their dialogs.
 
 import { getJson, postJson } from "./api.js";
+import { createAudienceField, describeAudience } from "./audience.js";
 import { formatMessage } from "./daemon-messages.js";
 import { openConfirmation, openDialog } from "./dialog.js";
 import { createElement, patchChildren, replaceControlCharacters } from "./dom.js";
@@ -63,15 +64,19 @@ export function createLinkOption(input) {
 
 export function openShareDialog() {
   if (state.status?.is_removed) showError("This device was removed from the group, so it cannot share.");
-  else openShareForm({ title: "Share with the group", tags: [] });
+  else openShareForm({ title: "New share", tags: [] });
 }
 
-/** Shares the next version of `replacedFile`. It suggests `tags`, so that the same subscriptions receive it. */
-export function openVersionDialog(replacedFile, tags) {
-  openShareForm({ title: `New version of “${replacedFile.name}”`, tags, replaces: replacedFile.file_id });
+/** Shares the next version of `replacedFile`. It suggests the tags of another version, so that the same subscriptions receive it. */
+export function openVersionDialog(replacedFile, { tags, project, project_id }) {
+  const audience = {
+    element: createHint(`It is shared with ${describeAudience({ project, project_id })}, like the earlier versions.`),
+    getParameters: () => ({ everyone: !project_id }),
+  };
+  openShareForm({ title: `New version of “${replacedFile.name}”`, tags, audience, replaces: replacedFile.file_id });
 }
 
-function openShareForm({ title, tags, replaces }) {
+function openShareForm({ title, tags, replaces, audience = createAudienceField() }) {
   const picker = createPathPicker({ label: "File or directory", shouldListFiles: true, requiresChoice: true });
   const nameInput = createInput({ placeholder: "Same as on disk" });
   const tagsInput = createInput({ placeholder: "dailies, ep104", value: tags.join(", ") });
@@ -87,12 +92,14 @@ function openShareForm({ title, tags, replaces }) {
     // A request cannot be withdrawn, so it is not sent to a daemon that is catching up or suspended.
     await waitForCatchUp();
     await getJson("status");
+    const audienceParameters = await audience.getParameters();
     if (!dialog.open) return;
     const name = nameInput.value.trim() || undefined;
     const request = {
       path,
       name,
       replaces,
+      ...audienceParameters,
       tags: parseTags(tagsInput.value),
       copy_count: copyCountInput.valueAsNumber,
     };
@@ -109,7 +116,8 @@ function openShareForm({ title, tags, replaces }) {
     followTransfer();
   }
 
-  const content = [picker.element, createElement("div.field-row", {}, fields), createLinkOption(followLinksInput)];
+  const fieldRow = createElement("div.field-row", {}, fields);
+  const content = [picker.element, audience.element, fieldRow, createLinkOption(followLinksInput)];
   const onSubmit = (dialog) => picker.submitPath((path) => shareFile(path, dialog));
   openDialog({ title, content, submitLabel: "Share", onSubmit, isCancellable: true });
 }
@@ -169,13 +177,18 @@ async function retractFile({ file_id, name }) {
 }
 
 export function openReshareDialog(file) {
+  const [joined, members] = file.project_id
+    ? [`joined ${describeAudience(file)}`, "the present members of its project"]
+    : ["joined", "every current member"];
   openDialog({
     title: `Reshare “${file.name}”?`,
-    content: createHint("Members who joined after it was shared get its key and can fetch it. This cannot be undone."),
+    content: createHint(
+      `Members who ${joined} after it was shared get its key and can fetch it. This cannot be undone.`,
+    ),
     submitLabel: "Reshare",
     onSubmit: async () => {
       const reply = await postJson("reshare", { file: file.file_id });
-      showChange(reply, `Reshared “${file.name}” with every current member.`);
+      showChange(reply, `Reshared “${file.name}” with ${members}.`);
     },
   });
 }

@@ -111,7 +111,7 @@ function recordStatus(status, timeMs) {
   if (
     state.error ||
     ["state", "file_count", "unconfirmed_file_count", "device_count"].some(hasChanged) ||
-    (isDue && hasChanged("index_digest"))
+    (isDue && ["index_digest", "key_version"].some(hasChanged))
   ) {
     lastIndexRefresh = { ...status, timeMs };
     state.indexVersion += 1;

@@ -90,6 +90,8 @@ async fn deliver_file(nodes: &[DemoNode], path: LocalPath) -> Result<DemoReport,
     let start_time = Instant::now();
     let request = ShareFile {
         recipients: Vec::new(),
+        project: None,
+        everyone: false,
         path,
         name: None,
         tags: Vec::new(),

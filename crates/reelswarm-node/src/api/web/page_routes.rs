@@ -30,6 +30,8 @@ struct FileAccess {
     /// The share, or the reshare that supplies this device's key, awaits the decision of an admin.
     is_unconfirmed: bool,
     is_sharer_removed: bool,
+    /// This device's member is not in the file's project, so no reshare would give it the key.
+    is_outside_project: bool,
     is_retracted: bool,
     /// This device has the file as an unchanged output. Any other copy of it is sealed.
     has_output: bool,
@@ -57,6 +59,7 @@ async fn get_file_access(
             is_key_missing,
             is_unconfirmed: replica.is_delivery_unconfirmed(file_id),
             is_sharer_removed,
+            is_outside_project: !log.is_in_audience(log.get_file_audience(file_id), replica.device_id()),
             is_retracted: log.get_file_state(file_id).is_retracted(),
             has_output: replica.get_local_copy(file_id).is_some_and(|copy| copy.has_output),
         }))

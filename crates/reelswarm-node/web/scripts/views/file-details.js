@@ -1,6 +1,7 @@
 // The panel of the selected file: commands, versions, durability and delivery.
 
 import { coalesceCalls, getJson } from "../api.js";
+import { describeAudience } from "../audience.js";
 import { openContentsDialog } from "../contents.js";
 import { formatMessage } from "../daemon-messages.js";
 import { createElement, patchChildren } from "../dom.js";
@@ -80,6 +81,7 @@ function describeFetchRestriction() {
   if (file.is_unconfirmed || access?.is_unconfirmed) return UNCONFIRMED_HINT;
   if (!access?.is_key_missing) return undefined;
   const cause = "This device has no key for this file.";
+  if (access.is_outside_project) return `${cause} Only the members of ${describeAudience(file)} can open it.`;
   if (access.is_own) return `${cause} Reshare it on the device that shared it.`;
   if (access.is_sharer_removed) return `${cause} Ask a member who can fetch it to share it again.`;
   return `${cause} Ask ${file.sharer} to reshare it.`;
@@ -132,8 +134,9 @@ function renderSummary({ file, access, stack }, canShare) {
   const properties = [
     ["Size", formatSize(file.size_bytes) + (file.is_directory ? ", directory" : "")],
     ["Sharer", [file.sharer, access?.is_sharer_removed && createTags(["former member"])]],
+    ["For", capitalizeText(describeAudience(file))],
     ["Shared", formatTime(file.shared_at)],
-    ["Tags", file.tags.length ? createTags(file.tags) : "None"],
+    ["Tags", file.tags.length ? createTags(file.tags) : file.project_id && !file.private_name ? "Hidden" : "None"],
     ["File ID", [createElement("code", {}, formatId(file.file_id)), copyButton]],
   ];
   const renderProperty = ([label, value]) => [createElement("dt", {}, label), createElement("dd.inline", {}, value)];

@@ -25,8 +25,7 @@ export function renderVersions(file, versions, { canShare, canFetch }) {
     !latest && createHint(isForked ? FORK_HINT : UNCONFIRMED_HINT),
     hasLinks ? createElement("ol.version-stack", {}, rows) : createHint("This is the only version."),
     omittedCount > 0 && createHint(`“reelswarm versions” lists ${formatCount(omittedCount, "older version")} too.`),
-    canShare &&
-      createButton("Share new version…", () => openVersionDialog(latest ?? file, file.tags), { icon: "upload" }),
+    canShare && createButton("Share new version…", () => openVersionDialog(latest ?? file, file), { icon: "upload" }),
   ];
 }
 

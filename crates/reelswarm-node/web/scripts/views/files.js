@@ -1,6 +1,7 @@
 // The searchable list of files. The daemon filters and sorts; the page holds one window of the results.
 
 import { coalesceCalls, getJson, ignoreUnknownFile } from "../api.js";
+import { createProjectFilter } from "../audience.js";
 import { createElement, patchChildren } from "../dom.js";
 import { openShareDialog, parseTags } from "../file-actions.js";
 import { formatCount, formatSharer, formatSize, formatTime } from "../format.js";
@@ -23,7 +24,7 @@ import { detailsElement, fetchSelectedFile, refreshDetails, showDetails } from "
 
 const WINDOW_ROW_COUNT = 400;
 const SCOPES = { all: "All files", own: "Shared by me", held: "On this device" };
-const ORDERS = { newest: "Newest first", name: "By name", largest: "Largest first" };
+const ORDERS = { newest: "Newest first", private_name: "By name", largest: "Largest first" };
 
 /** The loaded window: `files` starts at index `offset` of the matches of the query `queryKey`. */
 let results = { files: [], offset: 0, match_count: 0, queryKey: undefined };
@@ -65,6 +66,11 @@ const tagInput = createInput({
   oninput: loadResults,
 });
 const scopeSelect = createSelect(Object.entries(SCOPES), { "aria-label": "Scope", onchange: loadResults });
+const { select: projectSelect, loadProjects } = createProjectFilter({
+  "aria-label": "Filter by project",
+  onchange: loadResults,
+});
+const reloadProjects = coalesceCalls(loadProjects);
 const orderSelect = createSelect(Object.entries(ORDERS), { "aria-label": "Order", onchange: loadResults });
 const summary = createElement("p.muted", { id: "file-count", role: "status" }, "Not loaded");
 const emptyState = createElement("div.list-overlay");
@@ -94,6 +100,7 @@ function getQuery() {
     tag: parseTags(tagInput.value)
       .map((tag) => `*${tag}*`)
       .join(),
+    project: projectSelect.value,
     sharer: scopeSelect.value === "own" ? state.status?.member_id : undefined,
     is_held: scopeSelect.value === "held" || undefined,
     order: orderSelect.value,
@@ -158,7 +165,7 @@ function selectAwaitedFile() {
 function revealNewFile() {
   awaitedFileId = state.newFileId;
   state.newFileId = undefined;
-  searchInput.value = tagInput.value = "";
+  searchInput.value = tagInput.value = projectSelect.value = "";
   scopeSelect.value = "all";
   orderSelect.value = "newest";
   list.element.scrollTop = 0;
@@ -166,8 +173,8 @@ function revealNewFile() {
 }
 
 function renderResults() {
-  const { search, tag, sharer, is_held } = JSON.parse(results.queryKey);
-  const isFiltered = search || tag || sharer || is_held;
+  const { search, tag, project, sharer, is_held } = JSON.parse(results.queryKey);
+  const isFiltered = search || tag || project || sharer || is_held;
   summary.textContent = formatCount(results.match_count, isFiltered ? "matching file" : "file");
   const message = isFiltered
     ? createEmptyState("search", "No matching files", "Try fewer words, or clear the filters.")
@@ -184,7 +191,8 @@ function renderFile(file) {
       "span.inline.file-name",
       {},
       createIcon(file.is_directory ? "directory" : "file"),
-      createName(file.name),
+      createName(file.name, file.project_id && !file.private_name ? "span.muted" : "span"),
+      file.project_id && createElement("span.badge.project.truncated", {}, file.project ?? "unconfirmed project"),
       unsavedShare && createBadge(unsavedShare.state),
       file.version_number && createBadge(`version ${file.version_number}`),
       scopeSelect.value === "held" && access?.has_output === false && createBadge("sealed copy"),
@@ -201,6 +209,7 @@ function renderFile(file) {
 function refreshView() {
   if (state.newFileId) revealNewFile();
   else if (loadedIndexVersion !== state.indexVersion) loadResults();
+  if (loadedIndexVersion !== state.indexVersion) reloadProjects();
   loadedIndexVersion = state.indexVersion;
   list.renderRows();
   refreshDetails();
@@ -212,7 +221,7 @@ const listPanel = createElement(
   "div.list-panel",
   {},
   createViewHeader("Files", summary, createButton("Share…", openShareDialog, { variant: "primary", icon: "upload" })),
-  createElement("div.toolbar", { role: "search" }, searchBox, tagInput, scopeSelect, orderSelect),
+  createElement("div.toolbar", { role: "search" }, searchBox, tagInput, projectSelect, scopeSelect, orderSelect),
   createElement("div.column-headings", { "aria-hidden": "true" }, columnHeadings),
   emptyState,
   list.element,

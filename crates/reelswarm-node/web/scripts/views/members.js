@@ -22,6 +22,7 @@ import {
   MAX_CARD_ROW_COUNT,
 } from "../widgets.js";
 import { createAccessCache } from "./file-access.js";
+import { renderProjectsCard } from "./projects.js";
 import { openRemoval } from "./removal.js";
 import { renderSitesCard } from "./sites.js";
 import { countEffects, renderUnconfirmedCard } from "./unconfirmed.js";
@@ -50,6 +51,7 @@ const inviteButton = createButton("Invite member…", openMemberInvitation, {
 let members = [];
 let voidedFiles = [];
 let sites = [];
+let projectList = { projects: [], outdated_devices: [] };
 let loadedIndexVersion = 0;
 let loadTimeMs = 0;
 const { loadAccess, getAccess } = createAccessCache(() => voidedFiles.slice(0, MAX_CARD_ROW_COUNT), renderMembers);
@@ -58,8 +60,8 @@ const refreshView = coalesceCalls(async () => {
   if (loadedIndexVersion !== state.indexVersion || Date.now() > loadTimeMs + RELOAD_INTERVAL_MS) {
     [loadedIndexVersion, loadTimeMs] = [state.indexVersion, Date.now()];
     inviteButton.hidden = !state.status.is_admin;
-    const replies = await Promise.all(["members", "voided", "sites"].map((route) => getJson(route)));
-    [{ members }, { files: voidedFiles }, { sites }] = replies;
+    const replies = await Promise.all(["members", "voided", "sites", "projects"].map((route) => getJson(route)));
+    [{ members }, { files: voidedFiles }, { sites }, projectList] = replies;
     loadAccess();
   }
   renderMembers();
@@ -73,6 +75,7 @@ function renderMembers() {
     !state.status?.is_admin && createHint("This is not an admin device, so it cannot invite or remove members."),
     renderUnconfirmedCard(),
     voidedFiles.length > 0 && createCard("Voided shares", createCardRows(voidedFiles, renderVoidedFile)),
+    renderProjectsCard(projectList, members),
     createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)),
     renderSitesCard(sites),
   );

@@ -1,6 +1,7 @@
 // The rules that fetch and share automatically: subscriptions and watched directories.
 
 import { coalesceCalls, getJson, postJson } from "../api.js";
+import { createAudienceField, createProjectFilter, describeAudience } from "../audience.js";
 import { formatMessage } from "../daemon-messages.js";
 import { openConfirmation, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
@@ -25,9 +26,10 @@ const SUBSCRIPTIONS = {
   title: "Subscriptions",
   icon: "subscriptions",
   explanation: "A subscription fetches every matching share into a directory, and never overwrites a file.",
-  describeRule: ({ pattern, tag, sharer, addressed }, isSharerRemoved) => [
+  describeRule: ({ pattern, tag, sharer, project, addressed }, isSharerRemoved) => [
     "Fetch",
     pattern ?? "every share",
+    project && `in project ${project}`,
     tag && `tagged ${tag}`,
     sharer && `from ${formatSharer(sharer, isSharerRemoved)}`,
     addressed && "that is sent to this device",
@@ -37,8 +39,13 @@ const WATCHES = {
   route: "watches",
   title: "Watched directories",
   icon: "directory",
-  explanation: "Every finished export in a watched directory is shared with the whole group.",
-  describeRule: ({ pattern, tags }) => ["Share", pattern ?? "every export", tags.length && `as ${tags.join(", ")}`],
+  explanation: "Every finished export in a watched directory is shared with the whole group, or with one project.",
+  describeRule: ({ pattern, tags, project, everyone }) => [
+    "Share",
+    pattern ?? "every export",
+    tags.length && `as ${tags.join(", ")}`,
+    (project || everyone) && `with ${describeAudience({ project })}`,
+  ],
 };
 
 const UNPROPAGATED_REMOVAL_MESSAGE =
@@ -72,10 +79,11 @@ function renderRule(kind, { rule_id, is_configured, is_paused, is_sharer_removed
   const confirmResumption = () =>
     openConfirmation({
       title: `Resume “${title}”?`,
-      explanation: "Every export that arrives from now on is shared with the whole group.",
+      explanation: `Every export that arrives from now on is shared with ${describeAudience(rule)}.`,
       submitLabel: "Resume",
       onSubmit: () => postJson("watches/resume", { rule_id }).then(refreshView),
     });
+  const lacksAudience = is_paused && error?.includes("requires an audience");
   return createCardRow({
     key: rule_id,
     title,
@@ -86,14 +94,25 @@ function renderRule(kind, { rule_id, is_configured, is_paused, is_sharer_removed
       waiting_reason && createElement("p", {}, formatMessage(waiting_reason)),
     ],
     buttons: [
-      is_paused && createButton("Resume…", confirmResumption),
+      is_paused && !lacksAudience && createButton("Resume…", confirmResumption),
+      lacksAudience && !is_configured && createButton("Choose audience…", () => openAudienceDialog(rule)),
       !is_configured && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
     ],
   });
 }
 
-/** `fields`, `options` and `getParameters` supply what only this `kind` of rule has. */
-function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, options = [], getParameters }) {
+function openAudienceDialog(rule) {
+  const audience = createAudienceField();
+  openDialog({
+    title: "Choose the audience",
+    content: [createHint("It also gets the exports that have arrived during the pause."), audience.element],
+    submitLabel: "Continue watching",
+    onSubmit: async () => postJson("watches", { ...rule, ...(await audience.getParameters()) }).then(refreshView),
+  });
+}
+
+/** `audience`, `fields`, `options` and `getParameters` supply what only this `kind` of rule has. */
+function openRuleDialog({ kind, title, directoryLabel, submitLabel, audience, fields, options = [], getParameters }) {
   const picker = createPathPicker({ label: directoryLabel, requiresChoice: kind === WATCHES });
   const patternInput = createInput({ placeholder: "*.mov" });
   const existingInput = createInput({ type: "checkbox" });
@@ -103,12 +122,14 @@ function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, opti
     content: [
       createHint(kind.explanation),
       picker.element,
+      audience?.element,
       createElement("div.field-row", {}, fields, createField("Name pattern", patternInput)),
       createElement("label.inline", {}, existingInput, "Include files that already exist"),
       ...options,
     ],
     onSubmit: async () => {
       const parameters = { pattern: readOptionalText(patternInput), include_existing: existingInput.checked };
+      Object.assign(parameters, await audience?.getParameters());
       await picker.submitPath((directory) => postJson(kind.route, { directory, ...parameters, ...getParameters() }));
       refreshView();
     },
@@ -123,17 +144,22 @@ function openSubscriptionDialog() {
   const tagInput = createInput({ placeholder: "Any tag" });
   const sharerInput = createInput({ placeholder: "Any member" });
   const addressedInput = createInput({ type: "checkbox" });
+  const { select: projectSelect, loadProjects } = createProjectFilter({}, (project) => project.name);
+  const projectField = createField("Project", projectSelect);
+  projectField.hidden = true;
+  loadProjects().then(() => (projectField.hidden = projectSelect.hidden));
   openRuleDialog({
     kind: SUBSCRIPTIONS,
     title: "New subscription",
     directoryLabel: "Output directory",
     submitLabel: "Subscribe",
-    fields: [createField("Tag", tagInput), createField("Sharer", sharerInput)],
+    fields: [projectField, createField("Tag", tagInput), createField("Sharer", sharerInput)],
     options: [createElement("label.inline", {}, addressedInput, "Inbox: only what is sent to this device")],
     getParameters: () => ({
       tag: readOptionalText(tagInput),
       sharer: readOptionalText(sharerInput),
       addressed: addressedInput.checked,
+      project: projectSelect.value || undefined,
     }),
   });
 }
@@ -151,6 +177,7 @@ function openWatchDialog() {
     title: "Watch a directory",
     directoryLabel: "Export directory",
     submitLabel: "Watch",
+    audience: createAudienceField(),
     fields: [createField("Tags", tagsInput), createField("Quiet period", quietPeriodInput)],
     options: [createLinkOption(followLinksInput)],
     getParameters: () => ({
