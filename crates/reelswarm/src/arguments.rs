@@ -10,8 +10,8 @@ use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{
-    AutomationCommand, DeliveryArguments, DevicesArguments, KeyStorageArguments, KeysCommand, ProjectCommand, RecipientArguments,
-    SendArguments, ServiceManager, SiteCommand,
+    AutomationCommand, DeliveryArguments, DevicesArguments, KeyStorageArguments, KeysCommand, ProjectCommand,
+    RecipientArguments, SendArguments, ServiceManager, SiteCommand,
 };
 
 const HELP_FOOTER: &str = "\

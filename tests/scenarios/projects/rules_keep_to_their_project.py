@@ -1,4 +1,4 @@
-"""Watches and subscriptions must keep to their project, and nothing may reach the group by omission once that is required.
+"""Watches and subscriptions must keep to their project, and `project require` must stop shares by omission.
 
 Steps:
 1. ben has a watch without an audience. cy subscribes to the project alpha with a pattern, and dee to everything.

@@ -15,8 +15,8 @@ use super::context::RequestContext;
 use super::delivery_messages::{Delivery, GetDelivery, SendFile};
 use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
-    automation, delivery, diagnosis, fetching, fleet, membership, own_files, projects, queries, reading, reports, sharing, sites,
-    storage, web_page,
+    automation, delivery, diagnosis, fetching, fleet, membership, own_files, projects, queries, reading, reports,
+    sharing, sites, storage, web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;

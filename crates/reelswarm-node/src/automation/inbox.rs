@@ -32,6 +32,7 @@ impl RuleStatus<Subscription> {
         let Self { rule, details, .. } = self;
         rule.addressed
             && rule.has_required_send(replica, file_id, details.min_send_time)
-            && find_file(replica, file_id).is_none_or(|file| rule.build_filter(details.sharer_id)(&file))
+            && find_file(replica, file_id)
+                .is_none_or(|file| rule.build_filter(details.sharer_id, details.project_id)(&file))
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reelswarm_log::MemberId;
+use reelswarm_log::{MemberId, ProjectId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
@@ -55,6 +55,9 @@ pub struct RuleDetails {
     pub waiting_reason: Option<String>,
     /// The member to whom the `sharer` of a subscription is bound.
     pub sharer_id: Option<MemberId>,
+    /// Likewise for its `project`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project_id: Option<ProjectId>,
     pub is_sharer_removed: bool,
     /// The matching files that a subscription cannot fetch until their sharers run `reshare`.
     pub missing_keys: Vec<SharerCount>,

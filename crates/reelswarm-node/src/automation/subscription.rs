@@ -95,7 +95,7 @@ impl Rule for Subscription {
         if self.include_existing {
             state.last_earlier_job_id = context.environment.jobs.list_jobs().await?.iter().map(|job| job.job_id).max();
         } else if !self.addressed {
-            let filter = self.build_filter(&state);
+            let filter = self.build_filter(state.sharer_id, state.project_id);
             state.handled_ids =
                 scan_index(catalog.replica(), move |file| file.state.is_listed() && filter(file)).await?;
         }
@@ -139,7 +139,7 @@ impl Rule for Subscription {
                 forget_undelivered_files(self, context, &mut subscriber.state).await?;
             }
             if needs_scan {
-                let filter = self.build_filter(&subscriber.state);
+                let filter = self.build_filter(subscriber.state.sharer_id, subscriber.state.project_id);
                 file_ids = scan_index(replica, move |file| is_fetchable(file.state) && filter(file)).await?;
             }
             if needs_scan || should_check_keyless {
@@ -184,9 +184,12 @@ impl Subscription {
     }
 
     /// A project file passes the tags and the pattern while they are unknown, so that its key is awaited.
-    pub(super) fn build_filter(&self, state: &SubscriptionState) -> impl Fn(&CatalogFile) -> bool + Send + Sync + use<> {
+    pub(super) fn build_filter(
+        &self,
+        sharer_id: Option<MemberId>,
+        project_id: Option<ProjectId>,
+    ) -> impl Fn(&CatalogFile) -> bool + Send + Sync + use<> {
         let (tags, pattern) = (self.tag.as_ref().map(|list| TagFilter::new(list.as_str())), self.pattern.clone());
-        let &SubscriptionState { sharer_id, project_id, .. } = state;
         move |file: &CatalogFile| {
             let is_described = || {
                 tags.as_ref().is_none_or(|tags| tags.is_match(&file.tags))
@@ -223,7 +226,7 @@ impl Subscription {
             && let Some(list) = self.tag.clone()
         {
             // Release 0.1.0 read a comma as part of a tag. The files that match only now exist already.
-            let filter = self.build_filter(&state);
+            let filter = self.build_filter(state.sharer_id, state.project_id);
             let is_added_match = move |file: &CatalogFile| {
                 file.state.is_listed() && filter(file) && !file.tags.iter().any(|tag| list.is_match(tag))
             };
@@ -309,6 +312,7 @@ impl Subscriber<'_> {
             waiting_reason: reasons.into_iter().flatten().reduce(|first, second| format!("{first}; {second}")),
             unconfirmed_file_count,
             sharer_id,
+            project_id: self.state.project_id,
             missing_keys,
             min_send_time: self.state.min_send_time,
         });
@@ -351,7 +355,7 @@ impl Subscriber<'_> {
     }
 
     async fn deliver_files(&mut self, file_ids: &BTreeSet<FileId>) -> Result<(), NodeError> {
-        let (filter, mut files) = (self.rule.build_filter(&self.state), Vec::new());
+        let (filter, mut files) = (self.rule.build_filter(self.state.sharer_id, self.state.project_id), Vec::new());
         for &file_id in file_ids {
             files.extend(self.select_file(file_id, &filter));
             tokio::task::consume_budget().await;
@@ -412,8 +416,8 @@ impl Subscriber<'_> {
         replica.read_replica(|replica| {
             let file = find_file(replica, file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
             if !self.rule.has_required_send(replica, file_id, self.state.min_send_time) {
-return None;
-}
+                return None;
+            }
             let (log, audience) = (replica.log(), Audience::new(file.project_id));
             let is_forged = file.project_id.is_some_and(|project_id| !log.is_project_member_file(project_id, file_id));
             if is_forged || (file.is_unreadable() && !log.is_in_audience(audience, replica.device_id())) {
@@ -579,22 +583,11 @@ mod tests {
         let build_rule = |pattern| -> Subscription {
             serde_json::from_value(serde_json::json!({ "directory": "/incoming", "pattern": pattern })).unwrap()
         };
-        assert_eq!(
-            scan_index(&node.replica, build_rule("*.mov").build_filter(&SubscriptionState::default())).await,
-            Ok(expected)
-        );
-        assert_eq!(
-            scan_index(&node.replica, build_rule("*.wav").build_filter(&SubscriptionState::default())).await,
-            Ok(BTreeSet::new())
-        );
+        assert_eq!(scan_index(&node.replica, build_rule("*.mov").build_filter(None, None)).await, Ok(expected));
+        assert_eq!(scan_index(&node.replica, build_rule("*.wav").build_filter(None, None)).await, Ok(BTreeSet::new()));
         let other_id = Some(MemberId::from_bytes([1; _]));
         assert_eq!(
-            scan_index(
-                &node.replica,
-                build_rule("*.mov")
-                    .build_filter(&SubscriptionState { sharer_id: other_id, ..SubscriptionState::default() })
-            )
-            .await,
+            scan_index(&node.replica, build_rule("*.mov").build_filter(other_id, None)).await,
             Ok(BTreeSet::new())
         );
     }

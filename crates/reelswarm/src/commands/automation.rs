@@ -102,7 +102,16 @@ fn parse_text<T: TryFrom<String, Error = String>>(text: &str) -> Result<T, Strin
 
 pub async fn run_command(session: &Session, command: AutomationCommand) -> CommandResult {
     match command {
-        AutomationCommand::Subscribe { directory, tag, sharer, project, pattern, priority, include_existing, addressed } => {
+        AutomationCommand::Subscribe {
+            directory,
+            tag,
+            sharer,
+            project,
+            pattern,
+            priority,
+            include_existing,
+            addressed,
+        } => {
             let rule = Subscription { directory, tag, sharer, project, pattern, priority, include_existing, addressed };
             let hint = "`reelswarm jobs` shows what it fetches.";
             session.print_reply(rule, |status| format!("Subscription {} is active. {hint}", status.rule_id)).await
