@@ -80,7 +80,7 @@ impl Segments {
         let mut numbers = numbers.into_iter().filter(|number| *number >= cursor);
         let Some(path) = numbers.next().map(|number| self.get_path(number)) else { return Ok((Vec::new(), None)) };
         let content = fs::read(&path).map_err(describe_io_error("read", &path))?;
-        Ok((decode_json_records(&content, &path)?, numbers.next()))
+        Ok((decode_json_records(&content, &path, 1)?, numbers.next()))
     }
 
     fn list_numbers(&self) -> io::Result<Vec<u64>> {

@@ -3,8 +3,10 @@
 //! Each rule is one task with one state file. A device without rules runs nothing here.
 
 mod inbox;
+mod index_scan;
 mod subscription;
 mod table;
+mod tracked_map;
 mod version_stacks;
 mod versions;
 mod watch;
@@ -20,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
 pub(crate) use self::table::RuleTable;
+pub(crate) use self::watch::compact_watch_states;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, SharerCount};
 use crate::config::{Subscription, Watch, check_directories};

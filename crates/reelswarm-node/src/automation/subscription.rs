@@ -5,15 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
-use std::fs::{self, File as StateFile};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::{fs, io};
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{Audience, FileState, MemberId, ProjectId, ShareRange, ShareRanges};
 use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
+use super::index_scan::scan_index;
 use super::table::{Rule, RuleContext};
 use super::{Environment, RuleDetails};
 use crate::blocking::run_blocking;
@@ -25,7 +25,7 @@ use crate::jobs::{
     Job, JobAction, JobId, JobQueue, JobRequest, JobState, NameAllocator, decode_output_time, has_output_time,
 };
 use crate::local_path::LocalPath;
-use crate::replica::{Freshness, IndexEvent, ReplicaHandle};
+use crate::replica::{Freshness, IndexEvent};
 use crate::text::TagFilter;
 
 /// `waiting_reason` names at most this many sharers. `missing_keys` has all of them.
@@ -246,26 +246,6 @@ impl Subscription {
     }
 }
 
-pub(super) async fn scan_index(
-    replica: &ReplicaHandle,
-    filter: impl Fn(&CatalogFile) -> bool + Send + 'static,
-) -> Result<BTreeSet<FileId>, NodeError> {
-    let replica = replica.clone();
-    run_blocking(move || {
-        let device_ids: Vec<_> = replica.read_log(|log| log.iter_member_names().map(|(id, _)| id).collect());
-        let mut matching_ids = BTreeSet::new();
-        for device_id in device_ids {
-            let file_ids = replica.read_log(|log| log.list_device_files(device_id));
-            replica.read_in_batches(&file_ids, |replica, batch| {
-                let files = batch.iter().filter_map(|file_id| find_file(replica, *file_id));
-                matching_ids.extend(files.filter(&filter).map(|file| file.file_id));
-            });
-        }
-        Ok::<_, NodeError>(matching_ids)
-    })
-    .await
-}
-
 struct Subscriber<'a> {
     rule: &'a Subscription,
     context: &'a RuleContext,
@@ -401,7 +381,7 @@ impl Subscriber<'_> {
                     .await?;
                 job_paths.insert(job.path.to_path_buf());
             }
-            append_handled_id(&self.context.state_path, file.file_id).await?;
+            self.context.append_state(encode_json_record(&[file.file_id])).await?;
             self.state.handled_ids.insert(file.file_id);
         }
         Ok(())
@@ -541,18 +521,6 @@ async fn list_directory_names(directory: LocalPath) -> Result<Vec<String>, NodeE
             fs::read_dir(&*directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
         };
         list_names().map_err(describe_io_error("list", &directory))
-    })
-    .await
-}
-
-async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError> {
-    let path = path.to_owned();
-    run_blocking(move || {
-        StateFile::options()
-            .append(true)
-            .open(&path)
-            .and_then(|mut file| file.write_all(&encode_json_record(&[file_id])).and_then(|()| file.sync_data()))
-            .map_err(describe_io_error("write", &path))
     })
     .await
 }

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use std::{fs, io};
 
 use futures_util::FutureExt;
 use futures_util::future::join;
@@ -111,16 +112,38 @@ impl RuleContext {
     }
 
     async fn write_record(&self, extension: &str, value: &impl Serialize) -> Result<(), NodeError> {
-        let (path, content) = (self.state_path.with_extension(extension), encode_json_record(value));
-        let is_removed = self.is_removed.clone();
+        self.replace_record(extension, encode_json_record(value)).await
+    }
+
+    pub async fn replace_record(&self, extension: &str, record: Vec<u8>) -> Result<(), NodeError> {
+        self.write_file(extension, move |path| {
+            create_private_directory(path.parent().expect("the path is inside the data directory"))?;
+            replace_private_file(path, &record)
+        })
+        .await
+    }
+
+    /// Durably adds `record` to the state file.
+    pub async fn append_state(&self, record: Vec<u8>) -> Result<(), NodeError> {
+        self.write_file("state", move |path| {
+            let mut file = File::options().append(true).open(path)?;
+            file.write_all(&record).and_then(|()| file.sync_data())
+        })
+        .await
+    }
+
+    async fn write_file(
+        &self,
+        extension: &str,
+        write: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), NodeError> {
+        let (path, is_removed) = (self.state_path.with_extension(extension), self.is_removed.clone());
         run_blocking(move || {
             let is_removed = is_removed.lock();
             if *is_removed {
                 return Err(NodeError::other("the rule was removed"));
             }
-            create_private_directory(path.parent().expect("the path is inside the data directory"))
-                .and_then(|()| replace_private_file(&path, &content))
-                .map_err(describe_io_error("write", &path))
+            write(&path).map_err(describe_io_error("write", &path))
         })
         .await
     }
@@ -185,7 +208,7 @@ impl RuleContext {
             if decode_line::<T>(first_line, &path)?.is_err() {
                 return Err(NodeError::other(format!("{path:?} is corrupt; delete it to reset the rule")));
             }
-            decode_json_records(&content, &path)
+            decode_json_records(&content, &path, 1)
         })
         .await
     }

@@ -1,64 +1,21 @@
 //! Links each share of a watch to the earlier shares of the same item.
 
-use std::collections::BTreeMap;
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::FileState;
 use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 
-use super::table::REMOVED_EXTENSION;
-use crate::blocking::run_blocking;
+use super::tracked_map::TrackedMap;
 use crate::catalog::find_file_name;
-use crate::data_directory::{decode_line, list_record_paths};
-use crate::error::NodeError;
-use crate::local_path::LocalPath;
 
 /// The first version of each item. Unlike a later one, it identifies the stack after its retraction too.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct VersionStacks(BTreeMap<String, FileId>);
-
-/// The fields of a watch's state that another watch can inherit.
-#[derive(Deserialize)]
-struct InheritedState {
-    /// Absent in the state of an earlier release.
-    directory: Option<InheritedDirectory>,
-    stacks: VersionStacks,
-}
-
-#[derive(Deserialize)]
-struct InheritedDirectory {
-    path: LocalPath,
-}
+pub(super) struct VersionStacks(pub TrackedMap<FileId>);
 
 impl VersionStacks {
-    /// Returns the stacks of the other watches, removed or not, on the canonical `directory`. They belong to its items,
-    /// so a change of a rule must not end them. `state_path` is that of the new watch.
-    pub async fn load_inherited(state_path: &Path, directory: &LocalPath) -> Result<Self, NodeError> {
-        let (state_path, directory) = (state_path.to_owned(), directory.clone());
-        run_blocking(move || {
-            let mut paths = list_record_paths(state_path.parent().expect("the path is inside the data directory"))?;
-            paths
-                .retain(|path| path.extension().is_some_and(|actual| actual == "state" || actual == REMOVED_EXTENSION));
-            paths.sort_by_cached_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
-            let mut stacks = Self::default();
-            for path in paths {
-                // The damaged state of another rule must not stop this one.
-                if let Ok(Ok(state)) = decode_line::<InheritedState>(&fs::read(&path).unwrap_or_default(), &path)
-                    && (path.file_stem() == state_path.file_stem()
-                        || state.directory.is_some_and(|other| other.path == directory))
-                {
-                    stacks.0.extend(state.stacks.0);
-                }
-            }
-            Ok::<_, NodeError>(stacks)
-        })
-        .await
-    }
-
     /// Returns the version that the next share of `path` replaces. After a fork, it prefers the branch of the watch.
     pub fn select_replaced(&self, replica: &Replica, path: &Path) -> Option<FileId> {
         let first_id = *self.0.get(&build_key(path))?;
@@ -84,10 +41,6 @@ impl VersionStacks {
 
     pub fn contains_item(&self, path: &Path) -> bool {
         self.0.contains_key(&build_key(path))
-    }
-
-    pub fn retain_items<'a>(&mut self, paths: impl Iterator<Item = &'a PathBuf>) {
-        self.0 = paths.filter_map(|path| self.0.remove_entry(&build_key(path))).collect();
     }
 }
 

@@ -2,13 +2,12 @@
 //!
 //! Invariant: a share is retracted only after a `saved` share has been found to contain every byte of it.
 
-use std::collections::BTreeMap;
-
 use reelswarm_crypto::FileId;
 use reelswarm_store::{PlaintextReader, is_continuation};
 use serde::{Deserialize, Serialize};
 
 use super::Environment;
+use super::tracked_map::TrackedMap;
 use super::version_stacks::build_key;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, FileLookup};
@@ -17,13 +16,13 @@ use crate::sharing::ShareState;
 
 /// For each name, the shares that have not been compared with their successors, oldest first.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct ShareVersions(BTreeMap<String, Vec<FileId>>);
+pub(super) struct ShareVersions(pub TrackedMap<Vec<FileId>>);
 
 impl ShareVersions {
     /// Without `has_same_files`, the share is a separate export whatever its bytes are, and no earlier one is retracted.
     pub fn add_share(&mut self, catalog: &Catalog, file_id: FileId, has_same_files: bool) {
         if let FileLookup::Shared(info) = catalog.get_file(file_id) {
-            let file_ids = self.0.entry(info.name).or_default();
+            let file_ids = self.0.get_or_insert_default(info.name);
             if !has_same_files {
                 file_ids.clear();
             }
@@ -52,13 +51,13 @@ impl ShareVersions {
         mut on_retraction: impl FnMut(FileId),
     ) -> Result<bool, NodeError> {
         let mut has_changed = false;
-        for file_ids in self.0.values_mut() {
-            while let [earlier_id, later_id, ..] = file_ids[..] {
+        for name in Vec::from_iter(self.0.iter().filter(|(_, ids)| ids.len() > 1).map(|(name, _)| name.clone())) {
+            while let [earlier_id, later_id, ..] = self.0[&name][..] {
                 if matches!(
                     environment.catalog.get_file(later_id),
                     FileLookup::Withdrawn | FileLookup::Conflicted | FileLookup::Unknown
                 ) {
-                    file_ids.remove(1);
+                    self.0.get_or_insert_default(name.clone()).remove(1);
                 } else if environment
                     .shares
                     .get_share_status(later_id)
@@ -73,7 +72,7 @@ impl ShareVersions {
                         on_retraction(earlier_id);
                         tracing::info!(%earlier_id, %later_id, "a watch retracted a share whose export had continued");
                     }
-                    file_ids.remove(0);
+                    self.0.get_or_insert_default(name.clone()).remove(0);
                 } else {
                     break;
                 }

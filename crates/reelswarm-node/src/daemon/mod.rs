@@ -21,6 +21,7 @@ use tokio::time::timeout;
 pub(crate) use self::components::Components;
 use self::network_settings::NetworkSettings;
 use crate::api::{self};
+use crate::automation::compact_watch_states;
 use crate::config::Config;
 use crate::data_directory::{DataDirectory, DeviceIdentity, StoredIdentity, wait_for_identity};
 use crate::error::NodeError;
@@ -52,6 +53,11 @@ pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
     let runtime = runtime.map_err(|error| NodeError::other(format!("cannot start the runtime: {error}")))?;
     let result = runtime.block_on(run_node(directory, &identity, &config));
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    if result.is_ok()
+        && let Err(error) = compact_watch_states(directory)
+    {
+        tracing::warn!(%error, "cannot compact the state of a watch");
+    }
     result
 }
 

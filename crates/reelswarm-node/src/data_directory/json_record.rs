@@ -30,9 +30,13 @@ pub(crate) fn encode_json_record(value: &impl Serialize) -> Vec<u8> {
 
 /// Decodes the appended records in `content`, which was read from `path`. Skips only an append that a crash has torn,
 /// which was never acknowledged.
-pub(crate) fn decode_json_records<T: DeserializeOwned>(content: &[u8], path: &Path) -> Result<Vec<T>, NodeError> {
+pub(crate) fn decode_json_records<T: DeserializeOwned>(
+    content: &[u8],
+    path: &Path,
+    first_line_number: usize,
+) -> Result<Vec<T>, NodeError> {
     let mut values = Vec::new();
-    for (line, line_number) in content.split(|byte| *byte == b'\n').zip(1..) {
+    for (line, line_number) in content.split(|byte| *byte == b'\n').zip(first_line_number..) {
         // After power loss, the unwritten part of an append reads as zeros, possibly including its line break.
         let line = line.split(|byte| *byte == 0).next().unwrap_or_default();
         match decode_line(line, path)? {
@@ -99,7 +103,7 @@ mod tests {
     fn torn_append_is_skipped_and_any_other_damage_is_an_error() {
         let [first, second, third] = ["a", "é\"", "c"].map(|value| encode_json_record(&value));
         let decode =
-            |middle: &[u8]| decode_json_records::<String>(&[&first, middle, &third].concat(), Path::new("state"));
+            |middle: &[u8]| decode_json_records::<String>(&[&first, middle, &third].concat(), Path::new("state"), 1);
         for length in 0..second.len() {
             let zeros = vec![0; length + 1];
             let (prefix, suffix) = (&second[..length], &second[length + 1..]);

@@ -8,8 +8,9 @@ use std::time::{Duration, SystemTime};
 use reelswarm_sys::{find_mount_point, read_mount_id};
 use serde::{Deserialize, Serialize};
 
+use super::schedule::DirectoryTimes;
 use crate::blocking::run_blocking;
-use crate::data_directory::{VolumeIdentity, describe_io_error};
+use crate::data_directory::{VolumeIdentity, describe_io_error, get_change_time};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
 
@@ -80,6 +81,11 @@ impl DirectoryIdentity {
             DirectoryMatch::Different
         }
     }
+}
+
+pub(super) async fn read_directory_times(directory: &LocalPath) -> Result<DirectoryTimes, NodeError> {
+    let metadata = tokio::fs::metadata(&**directory).await.map_err(describe_io_error("inspect", directory))?;
+    Ok([get_change_time(&metadata), (metadata.mtime(), metadata.mtime_nsec())])
 }
 
 #[cfg(test)]

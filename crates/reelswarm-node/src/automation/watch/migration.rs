@@ -1,6 +1,7 @@
 //! Converts the state of an earlier release, which is a set of content fingerprints without the names of their items.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -13,24 +14,18 @@ use serde::Deserialize;
 
 use super::directory::DirectoryIdentity;
 use super::marker::read_marker_time;
-use super::poll_sealing;
+use super::sharing::poll_sealing;
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState, list_own_share_numbers};
 use crate::automation::table::RuleContext;
 use crate::automation::version_stacks::{VersionStacks, build_key};
 use crate::automation::versions::ShareVersions;
+use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, find_file};
 use crate::config::Watch;
 use crate::data_directory::{decode_line, describe_io_error};
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
 use crate::replica::Freshness;
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum StoredState {
-    Current(Box<WatchState>),
-    Earlier(Box<EarlierState>),
-}
 
 #[derive(Deserialize)]
 struct EarlierState {
@@ -46,19 +41,27 @@ struct EarlierState {
 }
 
 pub(super) async fn load_state(rule: &Watch, context: &RuleContext) -> Result<WatchState, NodeError> {
-    match context.read_state().await?.swap_remove(0) {
-        StoredState::Current(state) => Ok(*state),
-        StoredState::Earlier(earlier) => {
-            let state = migrate_state(*earlier, rule, context).await?;
-            context.write_state(&state).await.map(|()| state)
-        }
+    let path = context.state_path.clone();
+    let read_state =
+        move || WatchState::decode_file(&fs::read(&path).map_err(describe_io_error("read", &path))?, &path);
+    if let Some(state) = run_blocking(read_state).await? {
+        return Ok(state);
     }
+    let state = migrate_state(context.read_state().await?.swap_remove(0), rule, context).await?;
+    context.write_state(&state).await.map(|()| state)
 }
 
 /// Returns `None` unless the file at `path` has the state of an earlier release.
+async fn read_earlier_state(path: &Path) -> Option<EarlierState> {
+    decode_line(&tokio::fs::read(path).await.ok()?, path).ok()?.ok()
+}
+
 pub(super) async fn read_handled_versions(path: &Path) -> Option<BTreeSet<Digest>> {
-    let state: EarlierState = decode_line(&tokio::fs::read(path).await.ok()?, path).ok()?.ok()?;
-    Some(state.handled_versions)
+    Some(read_earlier_state(path).await?.handled_versions)
+}
+
+pub(super) async fn read_earlier_stacks(path: &Path) -> Option<VersionStacks> {
+    Some(read_earlier_state(path).await?.stacks)
 }
 
 async fn migrate_state(

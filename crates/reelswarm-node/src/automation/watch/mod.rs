@@ -1,6 +1,6 @@
 //! Shares each item of a directory once it has stopped changing and is finished.
 //!
-//! It polls, because network volumes deliver no reliable change events. The interval grows with the number of files.
+//! It polls, because network volumes deliver no reliable change events.
 
 mod audience;
 mod directory;
@@ -10,51 +10,45 @@ mod migration;
 mod observation;
 mod pause;
 mod recognition;
+mod schedule;
+mod sharing;
 mod state;
+mod state_file;
 mod tombstone;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::FileState;
-use reelswarm_media::{ExportState, find_latest_sequence, has_temporary_name, inspect_export};
-use reelswarm_store::{
-    FileIdentities, Fingerprint, LinkPolicy, StoreError, check_not_private, compute_fingerprint, is_system_path,
-};
-use tokio::time::{Instant, sleep, timeout};
+use reelswarm_media::has_temporary_name;
+use reelswarm_store::{Fingerprint, LinkPolicy, StoreError, check_not_private, compute_fingerprint, is_system_path};
+use tokio::time::{Instant, timeout};
 
-use self::directory::DirectoryIdentity;
+use self::directory::{DirectoryIdentity, read_directory_times};
 use self::listing_time::{read_listing_time, record_listing_time};
 use self::marker::read_marker_time;
-use self::observation::{Observation, compute_sequence_delay};
+use self::observation::Observation;
 use self::pause::{find_generation, load_checked_state, publish_removal};
-use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, WatchState};
+use self::schedule::{MAX_POLL_INTERVAL, PollSchedule};
+use self::sharing::MAX_SEALING_COUNT;
+use self::state::{HoldReason, ItemRecord, ItemStatus, WatchState};
+use self::state_file::StateWriter;
+pub(crate) use self::state_file::compact_watch_states;
 use self::tombstone::{create_tombstones, delete_tombstones};
 use super::table::{Rule, RuleContext};
-use super::version_stacks::{VersionStacks, build_key};
+use super::version_stacks::build_key;
 use super::{Environment, RuleDetails, check_rule_directories};
 use crate::blocking::run_blocking;
-use crate::config::{Label, Watch};
-use crate::data_directory::{check_inner_volumes, check_volume, describe_io_error};
+use crate::config::Watch;
+use crate::data_directory::{check_volume, describe_io_error};
 use crate::error::NodeError;
-use crate::local_path::LocalPath;
 use crate::replica::Freshness;
-use crate::sharing::ShareState;
-use crate::transfer::ShareOptions;
 
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// Spaces the scans of all items, so that an idle watch inspects at most 200 files a second on average.
-const RESCAN_DELAY_PER_FILE: Duration = Duration::from_millis(5);
-/// The same for listings of the watched directory, which cost less per name.
-const LISTING_DELAY_PER_ITEM: Duration = Duration::from_millis(1);
 /// Items that have left the directory are remembered up to this count, so that they are not shared again if they return.
 const MAX_ABSENT_ITEM_COUNT: usize = 10_000;
 /// The error of a rule names at most this many of the items that it cannot share.
@@ -71,7 +65,7 @@ impl Rule for Watch {
             (DirectoryIdentity::read(&self.directory).await?, read_marker_time(&context.state_path).await?);
         let mut state = WatchState::new(directory, marker_time, &context.environment.replica);
         (state.marks_shares, state.generation) = (true, find_generation(context));
-        state.stacks = VersionStacks::load_inherited(&context.state_path, &state.directory.path).await?;
+        state.inherit_stacks(&context.state_path).await?;
         let paths = self.list_items().await?;
         if !self.include_existing {
             for path in paths {
@@ -113,26 +107,30 @@ impl Rule for Watch {
         let mut state = load_checked_state(self, context).await?;
         state.listed_at =
             read_listing_time(&context.state_path).await.map_or(state.listed_at, |time| time.max(state.listed_at));
-        let mut watcher =
-            Watcher { rule: self, context, state, is_dirty: false, outage_count: None, observations: BTreeMap::new() };
+        let mut watcher = Watcher {
+            rule: self,
+            context,
+            state,
+            is_dirty: false,
+            outage_count: None,
+            observations: BTreeMap::new(),
+            schedule: PollSchedule::new(self.quiet_period, Instant::now()),
+            writer: StateWriter::default(),
+            share_times: None,
+        };
         watcher.reconcile_with_log().await?;
         watcher.follow_log_until(context.environment.replica.wait_until_fresh(Freshness::Reconciled)).await?;
-        watcher.record_outcome().await?;
-        let mut rescan_time = Instant::now();
+        watcher.record_start().await?;
         loop {
+            watcher.record_outcomes(MAX_SEALING_COUNT).await?;
             watcher.wait_for_audience().await?;
             watcher.follow_log_until(context.wait_for_volume()).await?;
             watcher.check_not_paused().await?;
-            let should_rescan = Instant::now() >= rescan_time;
-            let file_count = watcher.poll_items(should_rescan).await?;
+            watcher.poll_items().await?;
             if watcher.state.retract_premature_shares(&context.environment).await? {
                 watcher.save_state().await?;
             }
-            if should_rescan {
-                rescan_time = Instant::now() + RESCAN_DELAY_PER_FILE.mul_f64(file_count as f64);
-            }
-            let listing_delay = LISTING_DELAY_PER_ITEM.mul_f64(watcher.observations.len() as f64);
-            sleep((self.quiet_period / 2).min(MAX_POLL_INTERVAL).max(listing_delay)).await;
+            watcher.wait_for_next_poll().await;
         }
     }
 }
@@ -196,6 +194,10 @@ struct Watcher<'a> {
     /// The result of [`RuleContext::get_outage_count`] at the previous listing.
     outage_count: Option<u64>,
     observations: BTreeMap<PathBuf, Observation>,
+    schedule: PollSchedule,
+    writer: StateWriter,
+    /// The Unix time of each share in the index, while a poll needs them.
+    share_times: Option<BTreeSet<(u64, FileId)>>,
 }
 
 impl Watcher<'_> {
@@ -212,36 +214,62 @@ impl Watcher<'_> {
         if self.state.reconcile_with_log(&self.context.environment.replica) { self.save_state().await } else { Ok(()) }
     }
 
-    /// Inspects the handled items only if `should_rescan` is set. Returns the number of files in all items.
-    async fn poll_items(&mut self, should_rescan: bool) -> Result<usize, NodeError> {
-        let (listed_at, directory) = (SystemTime::now(), DirectoryIdentity::read(&self.rule.directory).await?);
-        let paths = self.rule.list_items().await?;
-        self.review_items(directory, &paths).await?;
-        if !self.is_directory_unchanged().await {
-            return Ok(0);
-        }
-        self.state.listed_at = listed_at;
-        record_listing_time(&self.context.state_path, listed_at).await;
-        self.record_absences(&paths);
-        self.check_pending_shares(&paths);
-        let mut previous_observations = std::mem::take(&mut self.observations);
+    /// Inspects the items that are new or not handled yet, and a part of the others.
+    async fn poll_items(&mut self) -> Result<(), NodeError> {
+        let Some(mut paths) = self.list_new_items().await? else { return Ok(()) };
+        let unsettled = self.observations.iter().filter(|(_, observation)| !observation.is_settled);
+        paths.extend(unsettled.map(|(path, _)| path.clone()));
+        paths.extend(self.schedule.select_rescans(&self.observations, Observation::count_files, Instant::now()));
         for path in paths {
-            let observation = match previous_observations.remove(&path) {
-                Some(observation) if !should_rescan && self.is_handled(&path, &observation) => observation,
-                previous => self.poll_item(&path, previous).await?,
-            };
-            self.observations.insert(path, observation);
+            self.record_outcomes(MAX_SEALING_COUNT - 1).await?;
+            if !self.is_sealing(&path) {
+                self.poll_item(path).await?;
+            }
         }
+        self.share_times = None;
         if self.is_dirty {
             self.save_state().await?;
         }
         self.context.set_error(self.describe_errors());
         self.context.set_details(RuleDetails { waiting_reason: self.describe_delays(), ..RuleDetails::default() });
-        let fingerprints = self.observations.values().flat_map(|observation| &observation.fingerprint);
-        Ok(fingerprints.map(|fingerprint| fingerprint.file_count).sum())
+        Ok(())
     }
 
-    /// A poll lasts as long as the sealing of its items, during which the volume can be replaced.
+    /// Lists the directory if that is due, and returns the items without an observation. `None` if it is being replaced.
+    async fn list_new_items(&mut self) -> Result<Option<BTreeSet<PathBuf>>, NodeError> {
+        if self.needs_review(&DirectoryIdentity::read(&self.rule.directory).await?) {
+            // The record of an outcome must not replace one that the review has made.
+            self.record_outcomes(0).await?;
+            self.schedule.request_listing();
+        }
+        let times = read_directory_times(&self.rule.directory).await?;
+        if !self.schedule.is_listing_due(times, Instant::now()) {
+            return Ok(Some(BTreeSet::new()));
+        }
+        let (listed_at, directory) = (SystemTime::now(), DirectoryIdentity::read(&self.rule.directory).await?);
+        let mut paths = self.rule.list_items().await?;
+        if self.needs_review(&directory) && self.state.sealing_intents.is_empty() {
+            self.review_items(directory, &paths).await?;
+        }
+        if !self.is_directory_unchanged().await {
+            return Ok(None);
+        }
+        self.schedule.record_listing(times, paths.len(), Instant::now());
+        self.state.listed_at = listed_at;
+        record_listing_time(&self.context.state_path, listed_at).await;
+        self.record_absences(&paths);
+        self.observations.retain(|path, _| paths.remove(path));
+        Ok(Some(paths))
+    }
+
+    /// Returns early when the sealing of a share ends.
+    async fn wait_for_next_poll(&self) {
+        let unsettled = self.observations.values().filter(|observation| !observation.is_settled);
+        let interval = self.schedule.get_poll_interval(unsettled.map(Observation::count_files).sum());
+        let _ = timeout(interval, self.context.environment.replica.wait_until(|| self.find_outcome())).await;
+    }
+
+    /// A poll can wait for the sealing of its items, during which the volume can be replaced.
     async fn is_directory_unchanged(&self) -> bool {
         DirectoryIdentity::read(&self.rule.directory).await.is_ok_and(|actual| actual == self.state.directory)
             && self.outage_count == Some(self.context.get_outage_count())
@@ -249,45 +277,18 @@ impl Watcher<'_> {
 
     fn record_absences(&mut self, paths: &BTreeSet<PathBuf>) {
         let keys = BTreeSet::from_iter(paths.iter().map(|path| build_key(path)));
-        self.state.items.retain(|key, record| {
-            let is_absent = !keys.contains(key);
-            self.is_dirty |= is_absent && !std::mem::replace(&mut record.was_absent, true);
-            !is_absent || record.fingerprint.is_some()
+        self.state.items.update_values(|key, record| {
+            let has_left = !keys.contains(key) && !std::mem::replace(&mut record.was_absent, true);
+            self.is_dirty |= has_left;
+            has_left
         });
+        self.state.items.retain(|key, record| record.fingerprint.is_some() || keys.contains(key));
         if !keys.is_empty() && self.state.items.len() > keys.len() + MAX_ABSENT_ITEM_COUNT {
             self.state.items.retain(|key, _| keys.contains(key));
             self.state.shares.retain_names(|name| paths.contains(&self.rule.directory.join(name)));
-            self.state.stacks.retain_items(paths.iter());
+            self.state.stacks.0.retain(|key, _| keys.contains(key));
             self.state.earlier_versions.retain(|key, _| keys.contains(key));
             self.state.migrated_versions.clear();
-        }
-    }
-
-    /// Forgets each share that has failed after sealing, so that its item is shared again.
-    fn check_pending_shares(&mut self, paths: &BTreeSet<PathBuf>) {
-        let environment = &self.context.environment;
-        for path in paths {
-            let share = self.get_record(path).and_then(ItemRecord::get_share);
-            let Some(file_id) = share.filter(|share| share.is_pending).map(|share| share.file_id) else { continue };
-            let share_state = environment.shares.get_share_status(file_id).map(|status| status.state);
-            let file_state = environment.replica.read_log(|log| log.get_file_state(file_id));
-            if share_state == Ok(ShareState::Pending) && file_state != FileState::Unknown {
-                continue;
-            }
-            let Some(mut record) = self.state.items.remove(&build_key(path)) else { continue };
-            self.is_dirty = true;
-            if file_state == FileState::Unknown {
-                // The entry was lost with the database before it had reached another device.
-                continue;
-            } else if file_state == FileState::Live && share_state == Ok(ShareState::Failed) {
-                if self.select_replaced(path).is_none_or(|latest_id| latest_id == file_id) {
-                    continue;
-                }
-                record.status = ItemStatus::Held(HoldReason::RepeatedContent);
-            } else if let ItemStatus::Shared(share) = &mut record.status {
-                share.is_pending = false;
-            }
-            self.set_record(path, record);
         }
     }
 
@@ -303,9 +304,8 @@ impl Watcher<'_> {
             Some(format!("{path:?} is shared after {delay} without a new frame"))
         });
         let mut held_items = Vec::from_iter(self.observations.iter().filter_map(|(path, observation)| {
-            let ItemStatus::Held(reason) = self.get_record(path)?.status else { return None };
-            let modified_at = observation.fingerprint.as_ref().ok()?.modified_at;
-            self.is_handled(path, observation).then_some((modified_at, path, reason.get_description()))
+            let reason = observation.hold_reason?.get_description();
+            Some((observation.fingerprint.as_ref().ok()?.modified_at, path, reason))
         }));
         held_items.sort_by_key(|(modified_at, ..)| Reverse(*modified_at));
         join_descriptions(sequences.chain(held_items.into_iter().map(|(_, path, reason)| {
@@ -327,121 +327,30 @@ impl Watcher<'_> {
         recorded.is_some() && recorded == observation.fingerprint.as_ref().ok()
     }
 
-    async fn poll_item(&mut self, path: &Path, previous: Option<Observation>) -> Result<Observation, NodeError> {
-        let fingerprint = self.rule.inspect_item(path).await;
-        let mut observation = match previous {
+    async fn poll_item(&mut self, path: PathBuf) -> Result<(), NodeError> {
+        self.check_pending_share(&path);
+        let fingerprint = self.rule.inspect_item(&path).await;
+        let mut observation = match self.observations.remove(&path) {
             Some(previous) if previous.fingerprint == fingerprint => previous,
             previous => Observation::new(fingerprint, previous.as_ref(), Instant::now()),
         };
-        if self.is_handled(path, &observation) {
-            let record = self.state.items.get_mut(&build_key(path)).expect("a handled item has a record");
-            self.is_dirty |= std::mem::take(&mut record.was_absent);
-            return Ok(observation);
-        } else if !observation.is_due(self.rule.quiet_period, Instant::now()) {
-            return Ok(observation);
-        }
-        let result = self.start_share(path, &mut observation).await;
-        let failure = match &result {
-            Ok(_) => self.record_outcome().await?,
-            Err(error) => Some(error.clone()),
-        };
-        observation.failure_count += u32::from(failure.is_some());
-        observation.error = failure.or(result.ok().flatten());
-        observation.wait_start_time = Instant::now();
-        Ok(observation)
-    }
-
-    /// Does nothing if the item is empty, is no new export, may gain a frame or has a writer. A writer is returned as a
-    /// reason to wait, which causes no backoff: closing a file does not change its fingerprint.
-    async fn start_share(
-        &mut self,
-        path: &Path,
-        observation: &mut Observation,
-    ) -> Result<Option<NodeError>, NodeError> {
-        let (fingerprint, item_path) = (observation.fingerprint.clone()?, path.to_owned());
-        observation.sequence_delay = None;
-        if fingerprint.size_bytes == 0 {
-            return Ok(None);
-        }
-        let recorded = self.get_record(path).and_then(|record| record.fingerprint.as_ref());
-        let mount_points = recorded.map_or(Vec::new(), |recorded| {
-            recorded.mount_points.iter().map(|(bytes, _)| PathBuf::from(OsStr::from_bytes(bytes))).collect()
-        });
-        check_inner_volumes(path, mount_points).await?;
-        if !observation.is_new_export {
-            let status = self.classify_change(path, &fingerprint).await?;
-            if self.rule.inspect_item(path).await? != fingerprint {
-                return Ok(None);
-            } else if let Some(status) = status {
-                self.set_record(path, ItemRecord::new(Some(fingerprint), status));
-                return Ok(None);
+        if !self.is_handled(&path, &observation) && observation.is_due(self.rule.quiet_period, Instant::now()) {
+            match self.start_share(&path, &mut observation).await {
+                Ok(waiting_reason) => observation.record_attempt(waiting_reason, false),
+                Err(error) => observation.record_attempt(Some(error), true),
             }
-            observation.is_new_export = true;
+            self.record_start().await?;
         }
-        let inspect = move || Ok::<_, NodeError>((inspect_export(&item_path)?, find_latest_sequence(&item_path)?));
-        let (export_state, sequence) = run_blocking(inspect).await?;
-        let delay = sequence.map(|sequence| compute_sequence_delay(&sequence, self.rule.quiet_period));
-        match export_state {
-            ExportState::Finished if delay > Some(observation.change_time.elapsed()) => {
-                observation.sequence_delay = delay;
-                return Ok(None);
+        (observation.is_settled, observation.hold_reason) = (false, None);
+        if let Some(record) = self.get_record(&path).filter(|_| self.is_handled(&path, &observation)).cloned() {
+            observation.is_settled = record.get_share().is_none_or(|share| !share.is_pending);
+            observation.hold_reason = if let ItemStatus::Held(reason) = record.status { Some(reason) } else { None };
+            if record.was_absent {
+                self.set_record(&path, ItemRecord { was_absent: false, ..record });
             }
-            // A writer may write and close during the search for writers, so the fingerprint is compared after it.
-            ExportState::Finished if self.rule.inspect_item(path).await? == fingerprint => {}
-            ExportState::Finished => return Ok(None),
-            ExportState::OpenForWriting => return Ok(Some(NodeError::other("a program has it open for writing"))),
-            ExportState::IncompleteFile(path) => return Err(describe_defect(&path, "is incomplete or not finalized")),
-            ExportState::MissingFrame(path) => return Err(describe_defect(&path, "is missing from its sequence")),
         }
-        let tags = self.rule.tags.iter().map(Label::to_string).collect();
-        let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
-        let link_policy = LinkPolicy::new(self.rule.follow_links);
-        let audience = self.rule.resolve_audience(&self.context.environment.catalog)?;
-        // The versions of a file have one audience, so a change of the rule starts another stack.
-        let replaced_id = self.select_replaced(path).filter(|&file_id| {
-            audience.is_none_or(|audience| {
-                audience == self.context.environment.replica.read_log(|log| log.get_file_audience(file_id))
-            })
-        });
-        let origin = Some(self.rule.build_origin(&path.file_name().unwrap_or_default().to_string_lossy()));
-        let options = ShareOptions {
-            path: path.to_owned(),
-            name: None,
-            tags,
-            copy_count,
-            link_policy,
-            replaced_id,
-            audience,
-            origin,
-        };
-        let intent = self.build_intent(path, fingerprint, replaced_id.is_none()).await?;
-        self.reconcile_with_log().await?;
-        if !self.state.unknown_shares.is_empty() || !self.is_directory_unchanged().await {
-            return Ok(None);
-        }
-        self.state.intent = Some(intent.clone());
-        let result = self.save_state().await;
-        (self.state.intent, self.is_dirty) = (None, true);
-        result?;
-        let (file_id, _) = self.context.environment.transfers.start_share(options).await?;
-        self.state.intent = Some(ShareIntent { file_id: Some(file_id), ..intent });
-        Ok(None)
-    }
-
-    async fn build_intent(
-        &self,
-        path: &Path,
-        fingerprint: Fingerprint,
-        is_first_version: bool,
-    ) -> Result<ShareIntent, NodeError> {
-        let record = self.get_record(path).filter(|record| !record.was_absent);
-        let has_same_files = match record.and_then(|record| record.get_share()?.files) {
-            Some(files) => self.rule.read_item(path, move |path, policy| files.are_kept_in(path, policy)).await?,
-            None => false,
-        };
-        let files = self.rule.read_item(path, FileIdentities::read).await?;
-        let path = LocalPath::resolve(path).map_err(NodeError::other)?;
-        Ok(ShareIntent { path, fingerprint, files, has_same_files, is_first_version, file_id: None })
+        self.observations.insert(path, observation);
+        Ok(())
     }
 
     fn select_replaced(&mut self, path: &Path) -> Option<FileId> {
@@ -453,39 +362,8 @@ impl Watcher<'_> {
         self.context.environment.replica.read_replica(|replica| stacks.select_replaced(replica, path))
     }
 
-    /// Waits until the share of `state.intent` is sealed or has failed, and returns the cause of a failure.
-    async fn record_outcome(&mut self) -> Result<Option<NodeError>, NodeError> {
-        let Some(intent @ ShareIntent { file_id: Some(file_id), .. }) = self.state.intent.clone() else {
-            return Ok(None);
-        };
-        let environment = &self.context.environment;
-        self.state.reconcile_with_log(&environment.replica);
-        self.save_state().await?;
-        let error = environment.replica.wait_until(|| poll_sealing(environment, file_id)).await.err();
-        let ShareIntent { path, fingerprint, files, has_same_files, is_first_version, .. } = intent;
-        if is_first_version {
-            self.state.stacks.start_stack(&path, file_id);
-        }
-        if error.is_none() {
-            let mut share = ItemShare {
-                is_pending: true,
-                files: Some(files),
-                ..ItemShare::from_log(&environment.catalog, file_id)
-            };
-            if share.digest.is_none() {
-                let digest = self.hash_item(&path).await.ok();
-                let is_unchanged = self.rule.inspect_item(&path).await.is_ok_and(|actual| actual == fingerprint);
-                share.digest = digest.filter(|_| is_unchanged);
-            }
-            self.set_record(&path, ItemRecord::new(Some(fingerprint), ItemStatus::Shared(Box::new(share))));
-            self.state.shares.add_share(&environment.catalog, file_id, has_same_files);
-        }
-        self.state.intent = None;
-        self.save_state().await.map(|()| error)
-    }
-
     async fn save_state(&mut self) -> Result<(), NodeError> {
-        self.context.write_state(&self.state).await?;
+        self.writer.write_state(&mut self.state, self.context).await?;
         self.is_dirty = false;
         Ok(())
     }
@@ -497,24 +375,4 @@ fn join_descriptions(mut descriptions: impl Iterator<Item = String>) -> Option<S
         reported.push(format!("{omitted_count} more"));
     }
     (!reported.is_empty()).then(|| reported.join(" | "))
-}
-
-fn describe_defect(path: &Path, defect: &str) -> NodeError {
-    let name = path.file_name().unwrap_or_default();
-    NodeError::other(format!(
-        "{name:?} {defect}; let the export finish, or move it elsewhere and use `reelswarm share` to share it as it is"
-    ))
-}
-
-/// Returns `None` during sealing. A retraction counts as success, so that the watch does not undo it.
-fn poll_sealing(environment: &Environment, file_id: FileId) -> Option<Result<(), NodeError>> {
-    let failure = environment.shares.get_share_status(file_id).ok().filter(|status| status.state == ShareState::Failed);
-    match environment.replica.read_log(|log| log.get_file_state(file_id)) {
-        FileState::Offered if failure.is_none() => None,
-        FileState::Offered | FileState::Abandoned | FileState::Unknown => {
-            let reason = failure.and_then(|status| status.reason);
-            Some(Err(NodeError::other(reason.as_deref().unwrap_or("sealing was interrupted"))))
-        }
-        _ => Some(Ok(())),
-    }
 }

@@ -6,6 +6,7 @@ use reelswarm_media::FrameSequence;
 use reelswarm_store::Fingerprint;
 use tokio::time::Instant;
 
+use super::state::HoldReason;
 use crate::error::NodeError;
 
 /// A renderer has no file open between two frames, so a directory must also be unchanged for this multiple of the
@@ -35,6 +36,10 @@ pub(super) struct Observation {
     pub is_new_export: bool,
     pub failure_count: u32,
     pub error: Option<NodeError>,
+    /// The item matches its record, and has no pending share. Only a rescan inspects it.
+    pub is_settled: bool,
+    /// Set while the item matches a record that holds it.
+    pub hold_reason: Option<HoldReason>,
 }
 
 impl Observation {
@@ -57,7 +62,19 @@ impl Observation {
             is_new_export: false,
             failure_count: 0,
             error: None,
+            is_settled: false,
+            hold_reason: None,
         }
+    }
+
+    pub fn count_files(&self) -> usize {
+        self.fingerprint.as_ref().map_or(0, |fingerprint| fingerprint.file_count)
+    }
+
+    /// An `error` that is not a failure is only a reason to wait, and causes no backoff.
+    pub fn record_attempt(&mut self, error: Option<NodeError>, is_failure: bool) {
+        self.failure_count += u32::from(is_failure);
+        (self.error, self.wait_start_time) = (error, Instant::now());
     }
 
     pub fn is_due(&self, quiet_period: Duration, now: Instant) -> bool {

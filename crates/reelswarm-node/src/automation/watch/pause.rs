@@ -49,7 +49,7 @@ pub(super) fn find_generation(context: &RuleContext) -> Option<u32> {
 /// Returns whether the log has the removal of the watch whose state was at `state_path`. A repetition writes nothing.
 pub(super) async fn publish_removal(environment: &Environment, state_path: &Path, is_repetition: bool) -> bool {
     let (state, rule_id) =
-        (WatchState::read_removed(state_path.with_extension(REMOVED_EXTENSION)).await, get_rule_id(state_path));
+        (WatchState::read_file(state_path.with_extension(REMOVED_EXTENSION)).await, get_rule_id(state_path));
     let generation = match state.and_then(|state| state.generation) {
         Some(generation) => generation,
         None if is_repetition => return false,

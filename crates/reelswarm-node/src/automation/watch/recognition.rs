@@ -12,9 +12,9 @@ use reelswarm_store::{Fingerprint, compute_content_digest};
 use super::Watcher;
 use super::directory::{DirectoryIdentity, DirectoryMatch};
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
-use crate::automation::subscription::scan_index;
+use crate::automation::index_scan::map_index;
 use crate::automation::version_stacks::build_key;
-use crate::catalog::CatalogFile;
+use crate::catalog::{CatalogFile, find_file};
 use crate::error::NodeError;
 use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, is_output_time};
 
@@ -22,6 +22,13 @@ use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, i
 const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
 
 impl Watcher<'_> {
+    /// Whether the directory, the volume or this device's shares have changed in a way that the state cannot account for.
+    pub(super) fn needs_review(&self, directory: &DirectoryIdentity) -> bool {
+        self.outage_count != Some(self.context.get_outage_count())
+            || *directory != self.state.directory
+            || !self.state.unknown_shares.is_empty()
+    }
+
     /// After a change of the volume or a restore, holds each of `paths` that has no matching record.
     pub(super) async fn review_items(
         &mut self,
@@ -30,17 +37,20 @@ impl Watcher<'_> {
     ) -> Result<(), NodeError> {
         let outage_count = self.context.get_outage_count();
         let is_continuous = self.outage_count == Some(outage_count) && directory == self.state.directory;
-        if is_continuous && self.state.unknown_shares.is_empty() {
-            return Ok(());
+        let (directory_match, mut items) =
+            (directory.compare_with(&self.state.directory, self.state.listed_at), Vec::new());
+        if !self.state.unknown_shares.is_empty()
+            || matches!(directory_match, DirectoryMatch::Different | DirectoryMatch::Unknown)
+        {
+            for path in paths {
+                items.push((path.as_path(), self.rule.inspect_item(path).await.ok()));
+            }
         }
-        let mut items = Vec::new();
-        for path in paths {
-            items.push((path.as_path(), self.rule.inspect_item(path).await.ok()));
-        }
-        let is_other_directory = match directory.compare_with(&self.state.directory, self.state.listed_at) {
+        self.observations.values_mut().for_each(|observation| observation.is_settled = false);
+        let is_other_directory = match directory_match {
             DirectoryMatch::Same => false,
             DirectoryMatch::Recreated => {
-                self.state.items.values_mut().for_each(|record| record.was_absent = true);
+                self.state.items.update_values(|_, record| !std::mem::replace(&mut record.was_absent, true));
                 false
             }
             DirectoryMatch::Different => true,
@@ -225,29 +235,41 @@ impl Watcher<'_> {
     /// Another machine can subscribe into the directory, and would fetch each share of its own output again. An output
     /// has the time of its share as its mtime, and either the name of the share or that time in its name. A
     /// retraction erases both from the log, and then only the fraction of the mtime shows the output.
-    async fn is_subscription_output(&self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
+    async fn is_subscription_output(&mut self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
         let get_seconds = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let Ok(metadata) = tokio::fs::metadata(path).await else { return Ok(false) };
         let modified_at = metadata.modified().map_err(NodeError::other)?;
         let (seconds, size_bytes) = (get_seconds(modified_at), fingerprint.size_bytes);
+        let files = self.list_files_shared_near(seconds).await?;
         let replica = &self.context.environment.replica;
         let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), replica.device_id());
-        let has_time_and_size = move |file: &CatalogFile| {
-            file.shared_at_unix_seconds.abs_diff(seconds) <= MAX_OUTPUT_TIME_ERROR_SECONDS
-                && (file.kind == ShareKind::Directory || file.size_bytes == size_bytes)
-        };
+        let has_size = |file: &CatalogFile| file.kind == ShareKind::Directory || file.size_bytes == size_bytes;
         // A renamed copy of a listed file's output is an export. A directory has no size that would show its source.
-        let is_listed_file = move |file: &CatalogFile| file.kind == ShareKind::File && has_time_and_size(file);
+        let is_listed_file = |file: &CatalogFile| file.kind == ShareKind::File && has_size(file);
         let is_marked = decode_output_time(modified_at).is_some_and(|milliseconds| is_output_time(&name, milliseconds));
-        if is_marked && scan_index(replica, is_listed_file).await?.is_empty() {
+        if is_marked && !files.iter().any(is_listed_file) {
             return Ok(true);
         }
-        let is_source = move |file: &CatalogFile| {
-            has_time_and_size(file)
+        let is_source = |file: &CatalogFile| {
+            has_size(file)
                 && (has_share_timestamp(&name, file.shared_at_unix_seconds)
                     || (file.file_id.device() != own_id && derive_output_name(&file.name) == name))
         };
-        Ok(!scan_index(replica, is_source).await?.is_empty())
+        Ok(files.iter().any(is_source))
+    }
+
+    /// Scans the index once for each poll, whose items were all listed before that.
+    async fn list_files_shared_near(&mut self, unix_seconds: u64) -> Result<Vec<CatalogFile>, NodeError> {
+        let replica = &self.context.environment.replica;
+        let share_times = match self.share_times.take() {
+            Some(share_times) => share_times,
+            None => map_index(replica, |file| Some((file.shared_at_unix_seconds, file.file_id))).await?,
+        };
+        let (first, last) =
+            (unix_seconds.saturating_sub(MAX_OUTPUT_TIME_ERROR_SECONDS), unix_seconds + MAX_OUTPUT_TIME_ERROR_SECONDS);
+        let near_files = (self.share_times.insert(share_times).range((first, FileId::from_bytes([0; _]))..))
+            .take_while(|(seconds, _)| *seconds <= last);
+        Ok(replica.read_replica(|replica| near_files.filter_map(|(_, file_id)| find_file(replica, *file_id)).collect()))
     }
 
     pub(super) async fn hash_item(&self, path: &Path) -> Result<Digest, NodeError> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::SystemTime;
 
 use reelswarm_crypto::{Digest, FileId, ShareKind};
@@ -11,16 +11,18 @@ use reelswarm_store::{FileIdentities, Fingerprint};
 use serde::{Deserialize, Serialize};
 
 use super::directory::DirectoryIdentity;
-use super::migration::read_handled_versions;
+use super::migration::{read_earlier_stacks, read_handled_versions};
 use super::observation::MAX_CLOCK_SKEW;
 use super::pause::PauseReason;
+use super::state_file::list_state_paths;
 use crate::automation::Environment;
 use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
+use crate::automation::tracked_map::TrackedMap;
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, FileLookup, find_file};
-use crate::data_directory::{ChangeTime, decode_line, list_record_paths};
+use crate::data_directory::{ChangeTime, list_record_paths};
 use crate::error::NodeError;
 use crate::jobs::get_expected_content;
 use crate::local_path::LocalPath;
@@ -35,12 +37,15 @@ pub(crate) struct WatchState {
     /// A time at which `directory` was listed.
     pub(super) listed_at: SystemTime,
     /// The latest handled state of each item, by its key. An item that differs from it may be a new export.
-    pub(super) items: BTreeMap<String, ItemRecord>,
+    pub(super) items: TrackedMap<ItemRecord>,
     /// The states that each item had before that of its record, oldest first.
     #[serde(default)]
-    pub(super) earlier_versions: BTreeMap<String, Vec<EarlierVersion>>,
-    /// Stored before the share starts, and until its sealing has ended.
+    pub(super) earlier_versions: TrackedMap<Vec<EarlierVersion>>,
+    /// Stored before the share starts. Only one starts at a time, so a share that the state lacks can be attributed.
     pub(super) intent: Option<ShareIntent>,
+    /// The shares that have started, with their file IDs, until their sealing has ended.
+    #[serde(default)]
+    pub(super) sealing_intents: Vec<ShareIntent>,
     /// The share numbers of this device that `items` and `unknown_shares` account for.
     pub(super) known_numbers: ShareRanges,
     pub(super) marker_time: ChangeTime,
@@ -199,9 +204,10 @@ impl WatchState {
         Self {
             directory,
             listed_at: SystemTime::now(),
-            items: BTreeMap::new(),
-            earlier_versions: BTreeMap::new(),
+            items: TrackedMap::default(),
+            earlier_versions: TrackedMap::default(),
             intent: None,
+            sealing_intents: Vec::new(),
             marker_time,
             generation: None,
             pause: None,
@@ -223,9 +229,19 @@ impl WatchState {
         self.unknown_shares.has_unnamed_share = true;
     }
 
-    /// Returns `None` for a damaged state, and for one of an earlier release.
-    pub(super) async fn read_removed(path: PathBuf) -> Option<Self> {
-        decode_line(&tokio::fs::read(&path).await.ok()?, &path).ok()?.ok()
+    /// Takes over the stacks of the other watches, removed or not, on this directory. They belong to its items, so a
+    /// change of a rule must not end them. The damaged state of another rule does not stop this one.
+    pub(super) async fn inherit_stacks(&mut self, state_path: &Path) -> Result<(), NodeError> {
+        let directory = state_path.with_file_name("");
+        for path in run_blocking(move || list_state_paths(&directory)).await? {
+            let is_same_rule = path.file_stem() == state_path.file_stem();
+            let stacks = match Self::read_file(path.clone()).await {
+                Some(other) => (is_same_rule || other.directory.path == self.directory.path).then_some(other.stacks),
+                None => read_earlier_stacks(&path).await.filter(|_| is_same_rule),
+            };
+            self.stacks.0.apply_changes(stacks.unwrap_or_default().0);
+        }
+        Ok(())
     }
 
     /// Takes over the versions that the removed watches of this directory knew, so that a retracted one stays held.
@@ -241,7 +257,7 @@ impl WatchState {
         paths.retain(|path| path.extension().is_some_and(|extension| extension == REMOVED_EXTENSION));
         for path in paths {
             let is_same_rule = path.file_stem() == state_path.file_stem();
-            let removed = Self::read_removed(path.clone()).await;
+            let removed = Self::read_file(path.clone()).await;
             if removed.is_none() && is_same_rule && has_other_retraction(replica, []) {
                 // The watch was removed before its migration.
                 self.migrated_versions.extend(read_handled_versions(&path).await.unwrap_or_default());
@@ -289,7 +305,7 @@ impl WatchState {
 
     /// A rule that returns to `config.toml` must not share again what it has shared, or held, before it left.
     pub(super) async fn inherit_items(&mut self, state_path: &Path) {
-        if let Some(removed) = Self::read_removed(state_path.with_extension(REMOVED_EXTENSION)).await {
+        if let Some(removed) = Self::read_file(state_path.with_extension(REMOVED_EXTENSION)).await {
             (self.items, self.earlier_versions) = (removed.items, removed.earlier_versions);
             self.items.retain(|_, record| !matches!(record.status, ItemStatus::Existing));
             self.migrated_versions = removed.migrated_versions;
@@ -299,9 +315,9 @@ impl WatchState {
     /// No user has withdrawn such a version, so a rollback to it is shared. Returns whether `self` has changed.
     pub(super) async fn retract_premature_shares(&mut self, environment: &Environment) -> Result<bool, NodeError> {
         let forget_version = |file_id| {
-            for versions in self.earlier_versions.values_mut() {
-                versions.retain(|version| version.file_id != Some(file_id));
-            }
+            self.earlier_versions.update_values(|_, versions| {
+                versions.extract_if(.., |version| version.file_id == Some(file_id)).count() > 0
+            });
         };
         self.shares.retract_premature_shares(environment, forget_version).await
     }
@@ -316,7 +332,7 @@ impl WatchState {
     }
 
     fn add_earlier_version(&mut self, key: String, version: EarlierVersion) {
-        let versions = self.earlier_versions.entry(key).or_default();
+        let versions = self.earlier_versions.get_or_insert_default(key);
         versions.retain(|other| *other != version);
         versions.push(version);
         versions.drain(..versions.len().saturating_sub(MAX_EARLIER_VERSION_COUNT));

@@ -37,7 +37,7 @@ pub(super) async fn create_tombstones(environment: &Environment, state_path: &Pa
         })
     };
     let create_in_directory = async {
-        let state = WatchState::read_removed(state_path.with_extension(REMOVED_EXTENSION)).await;
+        let state = WatchState::read_file(state_path.with_extension(REMOVED_EXTENSION)).await;
         let directory = state.ok_or_else(|| NodeError::other("the state of the watch is unreadable"))?.directory;
         check_volume(&directory.path, Some(directory.mount_point)).await?;
         create_file(directory.path.join(&name)).await
