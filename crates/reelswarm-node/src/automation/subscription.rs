@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{fs, io};
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
@@ -30,6 +31,7 @@ use crate::text::TagFilter;
 
 /// `waiting_reason` names at most this many sharers. `missing_keys` has all of them.
 const MAX_REPORTED_SHARER_COUNT: usize = 5;
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SubscriptionState {
@@ -115,6 +117,7 @@ impl Rule for Subscription {
             keyless_files: BTreeMap::new(),
             unconfirmed_ids: BTreeSet::new(),
             outsider_ids: BTreeSet::new(),
+            backlog: BTreeSet::new(),
         };
         subscriber.report_status();
         let mut next_event = Some(IndexEvent::Unspecified);
@@ -145,10 +148,14 @@ impl Rule for Subscription {
             if needs_scan || should_check_keyless {
                 file_ids.extend(subscriber.iter_waiting_files());
             }
-            subscriber.deliver_files(&file_ids).await?;
+            subscriber.extend_backlog(&file_ids).await;
+            subscriber.deliver_backlog().await?;
             subscriber.resume_restored_jobs(&file_ids).await?;
             subscriber.report_status();
-            next_event = Some(events.recv().await.unwrap_or(IndexEvent::Unspecified));
+            next_event = tokio::select! {
+                event = events.recv() => Some(event.unwrap_or(IndexEvent::Unspecified)),
+                () = tokio::time::sleep(ROOM_POLL_INTERVAL), if !subscriber.backlog.is_empty() => None,
+            };
         }
     }
 }
@@ -256,6 +263,9 @@ struct Subscriber<'a> {
     unconfirmed_ids: BTreeSet<FileId>,
     /// Files in the rule's project whose sharers have left it. A former member could otherwise still deliver to it.
     outsider_ids: BTreeSet<FileId>,
+    /// The files that get a job once the queue has room, by the time and the counter of their shares. Of several with one
+    /// name, the oldest thus gets that name, as if each had arrived at once.
+    backlog: BTreeSet<(u64, u32, FileId)>,
 }
 
 impl Subscriber<'_> {
@@ -285,6 +295,7 @@ impl Subscriber<'_> {
             describe_missing_keys(&missing_keys),
             describe_unconfirmed_files(unconfirmed_file_count),
             describe_outsider_files(self.outsider_ids.len()),
+            describe_waiting_files(self.backlog.len()).map(|subject| format!("{subject} behind the queued jobs")),
         ];
         self.context.set_details(RuleDetails {
             is_paused: false,
@@ -334,20 +345,34 @@ impl Subscriber<'_> {
         Ok(())
     }
 
-    async fn deliver_files(&mut self, file_ids: &BTreeSet<FileId>) -> Result<(), NodeError> {
-        let (filter, mut files) = (self.rule.build_filter(self.state.sharer_id, self.state.project_id), Vec::new());
+    async fn extend_backlog(&mut self, file_ids: &BTreeSet<FileId>) {
+        let filter = self.rule.build_filter(self.state.sharer_id, self.state.project_id);
         for &file_id in file_ids {
-            files.extend(self.select_file(file_id, &filter));
+            if let Some(file) = self.select_file(file_id, &filter) {
+                self.backlog.insert((file.shared_at_unix_seconds, file_id.share_number().counter, file_id));
+            }
             tokio::task::consume_budget().await;
         }
-        if files.is_empty() {
+    }
+
+    async fn deliver_backlog(&mut self) -> Result<(), NodeError> {
+        if self.backlog.is_empty() {
             return Ok(());
         }
-        // Queueing the files can take minutes, wait for a volume, or fail.
+        let room =
+            self.context.environment.jobs.count_room(self.rule.directory.to_path_buf(), self.rule.priority).await?;
+        let file_ids =
+            Vec::from_iter(std::iter::from_fn(|| self.backlog.pop_first()).take(room).map(|(.., file_id)| file_id));
+        // A file may have been retracted while it waited.
+        let filter = self.rule.build_filter(self.state.sharer_id, self.state.project_id);
+        let files = Vec::from_iter(file_ids.into_iter().filter_map(|file_id| self.select_file(file_id, &filter)));
+        if files.is_empty() { Ok(()) } else { self.deliver_files(files).await }
+    }
+
+    async fn deliver_files(&mut self, files: Vec<CatalogFile>) -> Result<(), NodeError> {
+        // Queueing the files can wait for a volume, or fail.
         self.report_status();
         let (mount_point, volume) = self.context.wait_for_volume().await;
-        // Of several shares with one name, the oldest gets that name, as if each had arrived at once.
-        files.sort_by_key(|file| (file.shared_at_unix_seconds, file.file_id.share_number().counter));
         let _guard = self.context.environment.lock_directory(&self.rule.directory).await;
         let queue = &self.context.environment.jobs;
         let mut jobs = self.rule.list_jobs(queue).await?;
@@ -361,6 +386,10 @@ impl Subscriber<'_> {
         taken_names.extend(jobs.iter().filter_map(|job| Some(job.path.file_name()?.to_str()?.to_owned())));
         let mut names = NameAllocator::new(taken_names);
         for file in files {
+            // An offer and its share can have different times, and so two places in the backlog.
+            if self.state.is_handled(file.file_id) {
+                continue;
+            }
             let mut delivery = deliveries.get(&file.file_id);
             // That job can be one of a removed rule, and the user has asked for the file again.
             if let Some(job) = delivery.filter(|job| self.rule.include_existing && job.state == JobState::Completed)

@@ -267,6 +267,11 @@ impl JobQueue {
         self.send_command(|reply| Command::Rebind { directory, volume, reply }).await?
     }
 
+    /// Returns how many jobs with `priority` a subscription into `directory` may create now.
+    pub(crate) async fn count_room(&self, directory: PathBuf, priority: i32) -> Result<usize, NodeError> {
+        self.send_command(|reply| Command::CountRoom { directory, priority, reply }).await
+    }
+
     pub(crate) async fn list_jobs(&self) -> Result<Vec<Job>, NodeError> {
         self.send_command(|reply| Command::List { reply }).await
     }

@@ -28,6 +28,8 @@ use crate::transfer::JobClasses;
 pub(super) const MAX_JOBS: usize = 10_000;
 /// The oldest finished jobs beyond this count are deleted, except failed ones that wait for `jobs resume`.
 pub(super) const MAX_FINISHED_JOBS: usize = 200;
+/// A subscription has at most this many jobs that wait for their first attempt, and adds more once half have had it.
+pub(super) const SUBSCRIPTION_WINDOW: usize = 200;
 /// Progress is sampled only while some job is waiting to start, or may have to stop.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest that the queue waits for a call on the volume of one job.
@@ -38,6 +40,7 @@ pub(super) enum Command {
     Update { job_id: JobId, action: JobAction, reply: oneshot::Sender<Result<Job, NodeError>> },
     Rebind { directory: PathBuf, volume: (LocalPath, VolumeIdentity), reply: oneshot::Sender<Result<(), NodeError>> },
     List { reply: oneshot::Sender<Vec<Job>> },
+    CountRoom { directory: PathBuf, priority: i32, reply: oneshot::Sender<usize> },
 }
 
 struct Attempt {
@@ -124,7 +127,23 @@ impl<F: Fetcher> Scheduler<F> {
                 drop(reply.send(self.rebind_jobs(&directory, volume).await))
             }
             Command::List { reply } => drop(reply.send(self.jobs.values().map(|job| self.describe_job(job)).collect())),
+            Command::CountRoom { directory, priority, reply } => {
+                _ = reply.send(self.count_room(&directory, priority));
+            }
         }
+    }
+
+    /// A job that is paused, stalled or failing has left the window, so it holds back no other file.
+    fn count_room(&self, directory: &Path, priority: i32) -> usize {
+        let stored_jobs = self.jobs.values().filter(|job| !job.is_prunable());
+        let own_jobs = stored_jobs
+            .clone()
+            .filter(|job| job.should_retry && job.priority == priority && job.path.parent() == Some(directory));
+        let is_waiting = |job: &&Job| job.state == JobState::Queued && !self.activities.contains_key(&job.job_id);
+        let window_room = SUBSCRIPTION_WINDOW.saturating_sub(own_jobs.clone().filter(is_waiting).count());
+        // Each subscription leaves as many jobs free as it has.
+        let queue_room = MAX_JOBS.saturating_sub(stored_jobs.count() + own_jobs.count()) / 2;
+        if window_room < SUBSCRIPTION_WINDOW / 2 { 0 } else { window_room.min(queue_room) }
     }
 
     fn describe_job(&self, job: &Job) -> Job {

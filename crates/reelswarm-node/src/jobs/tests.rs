@@ -9,7 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::JobState::{Cancelled, Completed, Failed, Paused, Queued, Running};
 use super::fetcher::FetchResult;
-use super::scheduler::{MAX_FINISHED_JOBS, MAX_JOBS};
+use super::scheduler::{MAX_FINISHED_JOBS, MAX_JOBS, SUBSCRIPTION_WINDOW};
 use super::selection::MAX_ACTIVE_JOBS;
 use super::*;
 use crate::data_directory::encode_json_record;
@@ -363,4 +363,21 @@ async fn job_takes_the_next_free_name_however_many_others_appear() {
     fixture.mode.send_replace(FetchMode::Completing);
     fixture.wait_for_states(&[Completed]).await;
     assert_eq!(fs::read(&*paths[3]).unwrap(), CONTENT);
+}
+
+#[tokio::test]
+async fn only_waiting_jobs_of_the_same_subscription_fill_its_window() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let directory = fixture.directory.path().canonicalize().unwrap();
+    let count_room = async |priority| fixture.queue.count_room(directory.clone(), priority).await.unwrap();
+    let mut job_ids = Vec::new();
+    for index in 0..MAX_ACTIVE_JOBS + SUBSCRIPTION_WINDOW / 2 + 1 {
+        assert!(count_room(0).await >= SUBSCRIPTION_WINDOW / 2, "index={index}");
+        let path = LocalPath::resolve(directory.join(index.to_string())).unwrap();
+        let request = JobRequest { should_retry: true, ..JobRequest::new(FileId::from_bytes([1; _]), path) };
+        job_ids.push(fixture.queue.create_job(request).await.unwrap().job_id);
+    }
+    assert_eq!((count_room(0).await, count_room(1).await), (0, SUBSCRIPTION_WINDOW));
+    fixture.queue.update_job(job_ids.pop().unwrap(), JobAction::Pause).await.unwrap();
+    assert_eq!(count_room(0).await, SUBSCRIPTION_WINDOW / 2);
 }

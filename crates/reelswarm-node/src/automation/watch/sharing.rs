@@ -35,7 +35,8 @@ impl Watcher<'_> {
     ) -> Result<Option<NodeError>, NodeError> {
         let (fingerprint, item_path) = (observation.fingerprint.clone()?, path.to_owned());
         observation.sequence_delay = None;
-        if fingerprint.size_bytes == 0 {
+        // The listing that excludes links can be older than this poll.
+        if fingerprint.size_bytes == 0 || tokio::fs::symlink_metadata(path).await.is_ok_and(|item| item.is_symlink()) {
             return Ok(None);
         }
         let recorded = self.get_record(path).and_then(|record| record.fingerprint.as_ref());
