@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from faulttest import relays, settings
+from faulttest import relays, seals, settings
 from faulttest.checker.report import report_history
 from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
@@ -44,6 +44,8 @@ SCENARIOS = {
     "relays": Scenario(relays.RelayDriver, settings.select_profile_without_quota, 24, relays.SITE_COUNT),
     # Three devices hold the sealed copies, and each of the others runs one case of a staging round.
     "outputs": Scenario(outputs.OutputDriver, outputs.select_profile, 19),
+    # One device shares, three fetch, and the others run the clients of `random`.
+    "seals": Scenario(seals.SealDriver, seals.select_profile, 8),
     # Four devices share, and two are storage devices.
     "versions": Scenario(VersionDriver, settings.select_profile_without_quota, 12),
     # Two are storage devices, and eight others each run one case of a damaged staging.

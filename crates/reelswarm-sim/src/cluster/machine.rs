@@ -68,6 +68,8 @@ pub(crate) struct Disk {
     pub copies: CopyStore,
     /// The size of each published output that is unchanged and has its record.
     pub outputs: BTreeMap<FileId, u64>,
+    /// The shares that have a journal. A restore or a clone keeps them, like one that leaves no sign.
+    pub seal_intents: BTreeSet<FileId>,
 }
 
 impl Disk {
@@ -219,7 +221,7 @@ impl<S: Scenario> Machine<S> {
             local_records: self.disk.local_records.clone().into_iter().collect(),
             copies: self.disk.copies.iter().map(describe_copy).collect(),
             outputs: self.disk.outputs.clone().into_iter().collect(),
-            resumed_ids: Vec::new(),
+            resumed_ids: self.disk.seal_intents.iter().copied().collect(),
             volume: self.measure_volume(),
         }
     }

@@ -15,7 +15,7 @@ use reelswarm_proto::transfer::{ExchangeChange, FileUse, FileUses, Step, StepFai
 
 use super::workload::Continuation;
 use super::world::World;
-use crate::cluster::{JobKey, Packet, ProcessEvent, TransferJob};
+use crate::cluster::{JobKey, Machine, Packet, ProcessEvent, TransferJob};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The probability that a tick seals one piece, or ends the sync of a complete copy.
@@ -78,6 +78,8 @@ pub(super) struct Transfers {
     staged_pieces: BTreeMap<FileId, BTreeSet<u32>>,
     open_files: BTreeMap<FileId, OpenFile>,
     verifications: BTreeSet<FileId>,
+    /// The resumed seals, until the process has reached the group.
+    waiting_seals: BTreeSet<FileId>,
     is_tick_scheduled: bool,
 }
 
@@ -91,6 +93,7 @@ impl Transfers {
             staged_pieces: BTreeMap::new(),
             open_files: BTreeMap::new(),
             verifications: BTreeSet::new(),
+            waiting_seals: BTreeSet::new(),
             is_tick_scheduled: false,
         }
     }
@@ -122,6 +125,16 @@ impl World {
 
     pub fn start_job(&mut self, machine_index: usize, key: JobKey) {
         self.get_transfers(machine_index).jobs.entry(key).or_insert_with(|| TransferJob::new(key));
+    }
+
+    pub fn resume_seals(&mut self, machine_index: usize) {
+        let Machine { disk, process, .. } = &mut self.machines[machine_index];
+        let log = process.as_ref().expect("the process has started").replica.log();
+        disk.seal_intents.retain(|&file_id| log.get_file_state(file_id) == FileState::Offered);
+        for file_id in disk.seal_intents.clone() {
+            self.start_job(machine_index, (file_id, TransferKind::Seal));
+            self.get_transfers(machine_index).waiting_seals.insert(file_id);
+        }
     }
 
     fn get_job(&mut self, machine_index: usize, key: JobKey) -> &mut TransferJob {
@@ -345,6 +358,16 @@ impl World {
     fn advance_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
         let machine = &mut self.machines[machine_index];
         let (is_disk_full, process) = (machine.is_disk_full, machine.get_process());
+        if kind == TransferKind::Seal && process.transfers.waiting_seals.contains(&file_id) {
+            if process.replica.synchronizer().has_reached_group() || process.replica.is_removed() {
+                process.transfers.waiting_seals.remove(&file_id);
+                match process.replica.log().get_file_state(file_id) {
+                    FileState::Offered => self.count_event("completed.ResumeSeal"),
+                    _ => self.end_job(machine_index, key),
+                }
+            }
+            return;
+        }
         let step = match process.transfers.jobs[&key].poll_step(&process.replica) {
             Ok(None) => return,
             Ok(Some(step)) if step == Step::Reserve || !is_disk_full => step,

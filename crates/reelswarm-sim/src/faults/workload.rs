@@ -274,6 +274,10 @@ impl World {
                 }
                 let process = self.machines[machine_index].process.as_ref().expect("the command has completed");
                 self.oracle.version_paths.add_file(file_id, replaced_id, process.replica.log());
+                // The others have a source that cannot be proven unchanged.
+                if self.rng.random_bool(0.7) {
+                    self.machines[machine_index].disk.seal_intents.insert(file_id);
+                }
                 self.start_job(machine_index, (file_id, TransferKind::Seal));
             }
             (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.ok()),

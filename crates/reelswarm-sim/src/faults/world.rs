@@ -183,6 +183,7 @@ impl Scenario for Faults {
         let process = world.machines[machine_index].get_process();
         process.initial_holdings = world.oracle.list_own_holdings(&process.replica);
         world.record_unsynced_pins(machine_index);
+        world.resume_seals(machine_index);
     }
 
     fn record_command(world: &mut World, machine_index: usize) {
