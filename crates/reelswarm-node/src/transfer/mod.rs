@@ -30,6 +30,7 @@ mod seal_pacer;
 mod seal_pass;
 mod seal_pipeline;
 mod seal_source;
+mod seal_window;
 mod selection;
 mod selection_history;
 mod serving_slots;

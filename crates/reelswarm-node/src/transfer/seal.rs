@@ -189,12 +189,11 @@ impl Transfers {
             session: target.guard.session.clone(),
             copy: target.copy.clone(),
             journal: seal.journal.clone(),
-            recipe_writer,
             file_key: file_key.clone(),
             signing_key: self.context.signing_key.clone(),
         });
         let SealedContent { manifest_root, digest, mut record } =
-            self.run_until_withdrawn(seal.file_id, self.run_passes(seal, sealer, source)).await?;
+            self.run_until_withdrawn(seal.file_id, self.run_passes(seal, sealer, source, recipe_writer)).await?;
         shorten_file_record(&mut record, self.get_record_limit(seal.file_id));
         if let Some(origin) = &seal.intent.origin {
             self.append_origin_mark(seal.file_id, &mut record, OsStr::from_bytes(origin).as_ref());
@@ -203,7 +202,13 @@ impl Transfers {
     }
 
     /// Dropping the future stops the threads of the pass.
-    async fn run_passes(&self, seal: &Seal, sealer: Arc<Sealer>, source: Source) -> Result<SealedContent, NodeError> {
+    async fn run_passes(
+        &self,
+        seal: &Seal,
+        sealer: Arc<Sealer>,
+        source: Source,
+        mut recipe_writer: Option<RecipeWriter>,
+    ) -> Result<SealedContent, NodeError> {
         let (mut keeper, mut source) = (self.create_keeper(seal), Arc::new(source));
         let cancellation = CancellationToken::new();
         let _guard = cancellation.drop_guard_ref();
@@ -212,7 +217,9 @@ impl Transfers {
                 keeper.start_sync(source.clone());
             }
             let (sealer, pass_source, cancellation) = (sealer.clone(), source.clone(), cancellation.clone());
-            match run_blocking(move || Ok::<_, NodeError>(sealer.run_pass(&pass_source, &cancellation))).await? {
+            let writer = recipe_writer.take();
+            let run_pass = move || Ok::<_, NodeError>(sealer.run_pass(&pass_source, writer.as_ref(), &cancellation));
+            match run_blocking(run_pass).await? {
                 Ok(content) => return Ok(content),
                 Err(SealError::Source(error)) => source = Arc::new(keeper.recover_source(source, error).await?),
                 Err(SealError::Final(error)) => return Err(error),

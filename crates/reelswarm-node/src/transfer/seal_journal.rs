@@ -143,17 +143,24 @@ impl SealJournal {
         record_count.map_or(Ok(()), |_| self.commit_records([(0, Some(intent.encode()))]))
     }
 
-    /// Blocks. After it has succeeded, the ciphertext of the pieces with these plaintext `hashes` may leave the process.
-    pub fn record_hashes(&self, hashes: Vec<(u32, SubtreeHash)>) -> Result<(), NodeError> {
-        let (mut record_count, batch) = (self.record_count.lock(), HashBatch(hashes));
+    /// Blocks. Returns `true`, and records nothing, if an index would get a second hash. After `false`, the ciphertext of
+    /// the pieces with these plaintext `hashes` may leave the process.
+    pub fn record_hashes(&self, hashes: Vec<(u32, SubtreeHash)>) -> Result<bool, NodeError> {
+        let (mut record_count, mut new_hashes) = (self.record_count.lock(), BTreeMap::new());
         let record_number = record_count.ok_or_else(|| NodeError::other("the share has ended"))?;
-        self.commit_records([(record_number, Some(batch.encode()))])?;
-        *record_count = Some(record_number + 1);
-        let mut hashes = self.hashes.lock();
-        for (index, hash) in batch.0 {
-            assert!(hashes[index as usize].replace(hash).is_none(), "piece {index} is recorded twice");
+        for (index, hash) in hashes {
+            if self.get_hash(index).unwrap_or_else(|| *new_hashes.entry(index).or_insert(hash)) != hash {
+                return Ok(true);
+            }
         }
-        Ok(())
+        if !new_hashes.is_empty() {
+            let batch = HashBatch(Vec::from_iter(new_hashes));
+            self.commit_records([(record_number, Some(batch.encode()))])?;
+            *record_count = Some(record_number + 1);
+            let mut hashes = self.hashes.lock();
+            batch.0.into_iter().for_each(|(index, hash)| hashes[index as usize] = Some(hash));
+        }
+        Ok(false)
     }
 
     /// Blocks.

@@ -27,14 +27,19 @@ pub struct Sealer {
     pub session: Arc<Session>,
     pub copy: Arc<StoredCopy>,
     pub journal: Arc<SealJournal>,
-    pub recipe_writer: Option<RecipeWriter>,
     pub file_key: FileKey,
     pub signing_key: Arc<SigningKey>,
 }
 
 impl Sealer {
-    /// Blocks, and commits the copy.
-    pub fn run_pass(&self, source: &Source, cancellation: &CancellationToken) -> Result<SealedContent, SealError> {
+    /// Blocks, and commits the copy. Only the first pass of a share may have a `recipe_writer`, so that no index gets two
+    /// recipes (invariant I8).
+    pub fn run_pass(
+        &self,
+        source: &Source,
+        recipe_writer: Option<&RecipeWriter>,
+        cancellation: &CancellationToken,
+    ) -> Result<SealedContent, SealError> {
         let Self { session, copy, journal, file_key, signing_key, .. } = self;
         let (file_id, layout, order) = (session.file_id, copy.layout(), &session.seal_order);
         let stored_flags = Vec::from_iter((0..layout.piece_count()).map(|index| copy.has_piece(index)));
@@ -43,18 +48,19 @@ impl Sealer {
             return Err(SealError::Final(NodeError::other(message)));
         }
         let seal_pieces = |pending_flags: Vec<bool>, recipe_writer| {
-            if !pending_flags.contains(&true) {
+            let indexes = Vec::from_iter((0..layout.piece_count()).filter(|&index| pending_flags[index as usize]));
+            if indexes.is_empty() {
                 return Ok(());
             }
             order.lock().start_sealing(pending_flags);
             let (cipher, sink) = (PieceSealer::new(file_key), &SessionSink { sealer: self, source, recipe_writer });
             SealPipeline { file_id, layout, source, journal, cipher, signing_key, sink, cancellation }
-                .seal_pieces(|| order.lock().take_index())
+                .seal_pieces(&indexes, || order.lock().take_index())
         };
         let digest_pieces = source.find_digest_pieces(layout);
         for expected_flag in [false, true] {
             let is_pending = |(index, &is_stored)| is_stored == expected_flag && !digest_pieces.contains(&index);
-            seal_pieces((0..).zip(&stored_flags).map(is_pending).collect(), self.recipe_writer.as_ref())?;
+            seal_pieces((0..).zip(&stored_flags).map(is_pending).collect(), recipe_writer)?;
         }
         source.finish_digest_table();
         seal_pieces((0..layout.piece_count()).map(|index| digest_pieces.contains(&index)).collect(), None)?;
@@ -84,12 +90,12 @@ impl PieceSink for SessionSink<'_> {
     }
 
     fn release_piece(&self, piece: RecordedPiece) -> Result<(), StoreError> {
-        let (RecordedPiece { index, ciphertext, signed_hash, is_new }, session) = (piece, &self.sealer.session);
+        let (RecordedPiece { index, ciphertext, signed_hash }, session) = (piece, &self.sealer.session);
         if session.seal_order.lock().has_reached(index) {
             session.seal_pacer.wait_for_upload(index);
         }
         self.sealer.copy.write_piece(index, &ciphertext, signed_hash)?;
-        if let Some(writer) = self.recipe_writer.filter(|_| is_new) {
+        if let Some(writer) = self.recipe_writer {
             writer.write_recipe(self.source, index, &ciphertext, signed_hash);
         }
         session.cache.lock().insert_piece(index, VerifiedPiece { signature: signed_hash.signature, ciphertext });

@@ -3,29 +3,25 @@
 //! Three stages run at the same time, so that no thread with other work waits for a commit: some threads seal, one commits
 //! their hashes in groups, and others release the pieces.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use reelswarm_crypto::{FileId, PieceLayout, PieceSealer, SignedHash, SigningKey, SubtreeHash, hash_piece};
 use reelswarm_store::{PooledBuffer, Source, StoreError};
 use tokio_util::sync::CancellationToken;
 
 use super::WORKER_COUNT;
 use super::seal_journal::SealJournal;
+use super::seal_window::{SealTask, SealWindow, WindowSlot};
 use crate::error::NodeError;
 
-/// The pieces between the stages of all pipelines together. It covers a commit of 40 ms at 10 Gbit/s.
-const MAX_PENDING_BYTES: usize = 64 << 20;
 /// A commit starts when this part of the window waits for it.
 const BATCH_DIVISOR: usize = 4;
 /// A smaller batch waits for this part of the time that the pipeline has run, so the first piece does not wait.
 const COMMIT_INTERVAL_DIVISOR: u32 = 16;
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
-
-static PIPELINE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Debug)]
 pub enum SealError {
@@ -39,8 +35,6 @@ pub struct RecordedPiece {
     pub index: u32,
     pub ciphertext: Arc<PooledBuffer>,
     pub signed_hash: SignedHash,
-    /// The journal lacked the piece before, so nothing that has its index as a nonce has left a process.
-    pub is_new: bool,
 }
 
 pub trait PieceSink: Sync {
@@ -66,33 +60,33 @@ struct PendingPiece<'a> {
     ciphertext: PooledBuffer,
     signed_hash: SignedHash,
     plaintext_hash: SubtreeHash,
-    is_new: bool,
     _slot: WindowSlot<'a>,
 }
 
+/// An index and the hash of its plaintext, with the piece unless it was only hashed.
+type UnrecordedHash<'a> = ((u32, SubtreeHash), Option<PendingPiece<'a>>);
+
 impl SealPipeline<'_> {
-    /// Blocks until the sink has each piece that `take_index` returns. It must not return an index twice.
-    pub fn seal_pieces(&self, take_index: impl Fn() -> Option<u32> + Sync) -> Result<(), SealError> {
-        let (window, failure) = (Window::new(self.layout), OnceLock::new());
+    /// Blocks until the sink has each piece of the ascending `indexes`. `take_index` returns each of them once, in any order.
+    pub fn seal_pieces(&self, indexes: &[u32], take_index: impl Fn() -> Option<u32> + Sync) -> Result<(), SealError> {
+        let (window, failure) = (SealWindow::new(self.layout, indexes), OnceLock::new());
         let is_running = || failure.get().is_none() && !self.cancellation.is_cancelled();
         let record_result = |result: Result<(), SealError>| _ = result.map_err(|error| failure.set(error));
         let ((unrecorded_sender, unrecorded), (recorded_sender, recorded)) = (channel(), channel());
         let recorded = Mutex::new(recorded);
         std::thread::scope(|scope| {
-            for _ in 0..(*WORKER_COUNT).min(self.layout.piece_count() as usize) {
+            for _ in 0..(*WORKER_COUNT).min(indexes.len()) {
                 let (recorded_sender, unrecorded_sender) = (recorded_sender.clone(), unrecorded_sender.clone());
                 let (window, take_index) = (&window, &take_index);
                 scope.spawn(move || {
-                    while is_running()
-                        && let slot = window.acquire_slot()
-                        && let Some(index) = take_index()
-                    {
-                        // A channel is closed only after a failure.
-                        match self.seal_piece(index, slot) {
-                            Ok(Some(piece)) if piece.is_new => drop(unrecorded_sender.send(piece)),
-                            Ok(Some(piece)) => drop(recorded_sender.send(piece)),
-                            result => record_result(result.map(drop)),
-                        }
+                    while is_running() {
+                        record_result(match window.wait_for_task() {
+                            SealTask::Seal(slot) => match take_index() {
+                                Some(index) => self.seal_piece(index, slot, &unrecorded_sender, &recorded_sender),
+                                None => break,
+                            },
+                            SealTask::Hash(index) => self.hash_ahead(index, &unrecorded_sender),
+                        });
                     }
                 });
                 // It empties the channel also after a failure, since other threads may wait for those slots.
@@ -114,95 +108,87 @@ impl SealPipeline<'_> {
         }
     }
 
-    fn seal_piece<'a>(&self, index: u32, slot: WindowSlot<'a>) -> Result<Option<PendingPiece<'a>>, SealError> {
+    /// Also leaves room for the tag.
+    fn read_piece(&self, index: u32) -> Result<(PooledBuffer, SubtreeHash), SealError> {
+        let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
+        let plaintext = &mut buffer[..self.layout.plaintext_len(index)];
+        self.source.read_piece(self.layout, index, plaintext).map(|hash| (buffer, hash)).map_err(SealError::Source)
+    }
+
+    fn hash_ahead(&self, index: u32, unrecorded: &Sender<UnrecordedHash>) -> Result<(), SealError> {
+        if self.journal.get_hash(index).is_none() {
+            // A channel is closed only after a failure.
+            drop(unrecorded.send(((index, self.read_piece(index)?.1), None)));
+        }
+        Ok(())
+    }
+
+    fn seal_piece<'a>(
+        &self,
+        index: u32,
+        slot: WindowSlot<'a>,
+        unrecorded: &Sender<UnrecordedHash<'a>>,
+        recorded: &Sender<PendingPiece<'a>>,
+    ) -> Result<(), SealError> {
         let Self { file_id, layout, source, .. } = *self;
         source.advise_sequential_read(layout.plaintext_offset(index));
-        let mut buffer = PooledBuffer::new(layout.ciphertext_len(index));
-        let plaintext = &mut buffer[..layout.plaintext_len(index)];
-        let plaintext_hash = source.read_piece(layout, index, plaintext).map_err(SealError::Source)?;
+        let (mut ciphertext, plaintext_hash) = self.read_piece(index)?;
         let recorded_hash = self.journal.get_hash(index);
         if recorded_hash.is_some_and(|hash| hash != plaintext_hash) {
-            return Err(SealError::Final(StoreError::SourceChanged { path: source.path().to_owned() }.into()));
+            return Err(self.describe_change());
         } else if self.sink.has_piece(index) {
-            return Ok(None);
+            return Ok(());
         }
-        self.cipher.seal_piece(index, &mut buffer);
-        let signed_hash = SignedHash::sign(self.signing_key, file_id, layout, index, hash_piece(&buffer));
-        let is_new = recorded_hash.is_none();
-        Ok(Some(PendingPiece { index, ciphertext: buffer, signed_hash, plaintext_hash, is_new, _slot: slot }))
+        self.cipher.seal_piece(index, &mut ciphertext);
+        let signed_hash = SignedHash::sign(self.signing_key, file_id, layout, index, hash_piece(&ciphertext));
+        let piece = PendingPiece { index, ciphertext, signed_hash, plaintext_hash, _slot: slot };
+        match recorded_hash {
+            Some(_) => drop(recorded.send(piece)),
+            None => drop(unrecorded.send(((index, plaintext_hash), Some(piece)))),
+        }
+        Ok(())
     }
 
     fn commit_hashes<'a>(
         &self,
-        unrecorded: &Receiver<PendingPiece<'a>>,
+        unrecorded: &Receiver<UnrecordedHash<'a>>,
         recorded: Sender<PendingPiece<'a>>,
-        window: &Window,
+        window: &SealWindow,
     ) -> Result<(), SealError> {
         let start_time = Instant::now();
         let mut deadline = start_time;
-        while let Ok(piece) = unrecorded.recv() {
-            let mut batch = vec![piece];
+        while let Ok(first) = unrecorded.recv() {
+            let mut batch = vec![first];
             while batch.len() < window.get_capacity() / BATCH_DIVISOR
-                && let Ok(piece) = unrecorded.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+                && let Ok(next) = unrecorded.recv_timeout(deadline.saturating_duration_since(Instant::now()))
             {
-                batch.push(piece);
+                batch.push(next);
             }
-            batch.extend(unrecorded.try_iter());
+            let (hashes, pieces): (Vec<_>, Vec<_>) = batch.into_iter().chain(unrecorded.try_iter()).unzip();
             if self.journal.is_durable() {
                 deadline = Instant::now() + (start_time.elapsed() / COMMIT_INTERVAL_DIVISOR).min(MAX_COMMIT_INTERVAL);
             }
-            let hashes = batch.iter().map(|piece| (piece.index, piece.plaintext_hash));
-            self.journal.record_hashes(hashes.collect()).map_err(SealError::Final)?;
-            batch.into_iter().for_each(|piece| recorded.send(piece).expect("the receiver outlives the threads"));
+            let has_conflict = window.run_commit(|| self.journal.record_hashes(hashes)).map_err(SealError::Final)?;
+            if has_conflict {
+                return Err(self.describe_change());
+            }
+            pieces
+                .into_iter()
+                .flatten()
+                .for_each(|piece| recorded.send(piece).expect("the receiver outlives the threads"));
         }
         Ok(())
     }
 
     fn release_piece(&self, piece: PendingPiece) -> Result<(), SealError> {
-        let PendingPiece { index, ciphertext, signed_hash, plaintext_hash, is_new, _slot } = piece;
+        let PendingPiece { index, ciphertext, signed_hash, plaintext_hash, _slot } = piece;
         assert_eq!(self.journal.get_hash(index), Some(plaintext_hash), "piece {index} is released before its commit");
-        let piece = RecordedPiece { index, ciphertext: Arc::new(ciphertext), signed_hash, is_new };
+        let piece = RecordedPiece { index, ciphertext: Arc::new(ciphertext), signed_hash };
         self.sink.release_piece(piece).map_err(|error| SealError::Final(error.into()))
     }
-}
 
-/// Bounds the pieces of one pipeline. Each has its own part of the memory, so that a hung source blocks no other share.
-struct Window {
-    piece_bytes: usize,
-    slot_count: Mutex<usize>,
-    slot_freed: Condvar,
-}
-
-struct WindowSlot<'a>(&'a Window);
-
-impl Window {
-    fn new(layout: PieceLayout) -> Self {
-        PIPELINE_COUNT.fetch_add(1, Ordering::Relaxed);
-        Self { piece_bytes: layout.piece_bytes(), slot_count: Mutex::new(0), slot_freed: Condvar::new() }
-    }
-
-    fn get_capacity(&self) -> usize {
-        (MAX_PENDING_BYTES / PIPELINE_COUNT.load(Ordering::Relaxed) / self.piece_bytes).max(*WORKER_COUNT)
-    }
-
-    fn acquire_slot(&self) -> WindowSlot<'_> {
-        let mut slot_count = self.slot_count.lock();
-        self.slot_freed.wait_while(&mut slot_count, |count| *count >= self.get_capacity());
-        *slot_count += 1;
-        WindowSlot(self)
-    }
-}
-
-impl Drop for Window {
-    fn drop(&mut self) {
-        PIPELINE_COUNT.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
-impl Drop for WindowSlot<'_> {
-    fn drop(&mut self) {
-        *self.0.slot_count.lock() -= 1;
-        self.0.slot_freed.notify_one();
+    fn describe_change(&self) -> SealError {
+        SealError::Final(StoreError::SourceChanged { path: self.source.path().to_owned() }.into())
     }
 }
 

@@ -62,10 +62,9 @@ impl PieceSink for Share {
         false
     }
 
-    fn release_piece(&self, RecordedPiece { index, ciphertext, is_new, .. }: RecordedPiece) -> Result<(), StoreError> {
+    fn release_piece(&self, RecordedPiece { index, ciphertext, .. }: RecordedPiece) -> Result<(), StoreError> {
         let earlier = self.ciphertexts.lock().insert(index, ciphertext.to_vec());
         assert!(earlier.as_ref().is_none_or(|earlier| *earlier == **ciphertext), "piece {index} has two ciphertexts");
-        assert!(!is_new || earlier.is_none(), "piece {index} may get two recipes");
         Ok(())
     }
 }
@@ -113,7 +112,7 @@ impl Share {
         let pipeline = SealPipeline { file_id, layout, source, journal, cipher, signing_key, sink: self, cancellation };
         batches.iter().try_for_each(|batch| {
             let indexes = Mutex::new(batch.iter().copied());
-            pipeline.seal_pieces(|| indexes.lock().next())
+            pipeline.seal_pieces(batch, || indexes.lock().next())
         })
     }
 }
@@ -193,4 +192,18 @@ fn journal_with_a_missing_or_damaged_record_is_refused_and_a_deleted_one_takes_n
     journal.delete_records().unwrap();
     journal.record_hashes(vec![(3, SubtreeHash::default())]).unwrap_err();
     assert!(share.disk.lock().records.is_empty());
+}
+
+#[test]
+fn second_hash_of_an_index_is_refused_with_its_whole_batch() {
+    let share = Share::new(&generate_content(&mut StdRng::seed_from_u64(1)));
+    share.run_process(&[vec![0]], None).unwrap();
+    let journal = share.load_journal().unwrap();
+    let (hash, other_hash) = (journal.get_hash(0).unwrap(), SubtreeHash::default());
+    for batch in [vec![(1, hash), (0, other_hash)], vec![(1, hash), (1, other_hash)]] {
+        assert!(journal.record_hashes(batch).unwrap());
+        assert_eq!(share.load_journal().unwrap().get_hash(1), None);
+    }
+    assert!(!journal.record_hashes(vec![(0, hash), (1, other_hash), (1, other_hash)]).unwrap());
+    assert_eq!(share.load_journal().unwrap().get_hash(1), Some(other_hash));
 }
