@@ -19,6 +19,7 @@ from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
 from faulttest.outputs_scenario import driver as outputs
+from faulttest.projects import ProjectDriver
 from faulttest.theft import TheftDriver
 from faulttest.turnover import driver as turnover
 from faulttest.versions.driver import VersionDriver
@@ -36,6 +37,8 @@ class Scenario(NamedTuple):
 SCENARIOS = {
     # With one member removed and two at their quota, three machines can still hold a file shared with --copies 3.
     "random": Scenario(RandomDriver, settings.select_profile, 6),
+    # It needs an admin who can be outside a project.
+    "projects": Scenario(ProjectDriver, settings.select_profile, 9),
     # It needs a removable admin and two storage devices.
     "turnover": Scenario(turnover.TurnoverDriver, turnover.select_profile, 12),
     # It needs three editors that have one device each.

@@ -5,6 +5,7 @@ from collections import Counter
 from bench.concurrency import map_concurrently
 from faulttest.catalog import SharedFile
 from faulttest.group import Group
+from faulttest.history import get_public_name
 from faulttest.node import Node
 from faulttest.settings import get_quota_bytes
 from faulttest.stores import hash_copy, hash_pin, measure_copies, read_entry_database
@@ -58,6 +59,6 @@ def audit_entries(group: Group, files: list[SharedFile]) -> None:
     for node in group.list_audited_nodes():
         database = read_entry_database(node)
         for file in files:
-            if file.name.encode() in database:
+            if get_public_name(file.file_id, file.name, file.project).encode() in database:
                 members[file.file_id].append(node.member)
     group.history.record_event("entry_audit", None, start, members=members)

@@ -22,6 +22,8 @@ class SharedFile:
     copy_count: int
     is_directory: bool
     tag: str = ""
+    # Empty if the whole group gets the key.
+    project: str = ""
     file_id: str = ""
     # The description of the source without the mtime of its root, which every intact output has.
     content: str = ""

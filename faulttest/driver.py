@@ -17,7 +17,7 @@ from faulttest.faults import get_backup_path
 from faulttest.feature_workload import FeatureClient
 from faulttest.group import Group
 from faulttest.jobs import JobObserver, create_job_observers
-from faulttest.load import start_load
+from faulttest.load import Load, start_load
 from faulttest.node import Node
 from faulttest.output_workload import OutputClient
 from faulttest.recovery import Recovery
@@ -83,6 +83,9 @@ class RandomDriver(RoundDriver):
             fault_count = 1 + sum(fault.name not in OPERATIONS for fault in plan.node_faults)
             yield RoundResult(f"round {plan.index} ({plan.partition.name}, {damage})", fault_count)
 
+    def _start_further_clients(self, load: Load, seed: str) -> None:
+        """A scenario that extends these rounds adds its clients here."""
+
     def _create_backup(self, fault: Fault) -> None:
         node = self._group.machines[fault.nodes[0]]
         if fault.name == "old_disk" and not get_backup_path(node, fault).exists():
@@ -132,6 +135,7 @@ class RandomDriver(RoundDriver):
                 ):
                     load.start_task(partial(run_client, self._nodes_by_activity.index(node) + 1, load.stop_event))
             load.start_task(partial(exporter.write_exports, random.Random(f"{seed}/exports"), load.stop_event))
+            self._start_further_clients(load, seed)
             load.start_fault(partial(crowd.run_crowd, load))
             load.run_partition(plan.partition)
             # Requests in flight and background repair continue during the measurement.

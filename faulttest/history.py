@@ -93,6 +93,13 @@ class Call:
     def get_option(self, name: str) -> str:
         return self.arguments[self.arguments.index(name) + 1]
 
+    def compute_public_hash(self) -> str:
+        """As `reply_hash`, but a list of project files counts without the fields that depend on the device's keys."""
+        if not any("project_id" in file for file in self.reply.get("files", [])):
+            return self.reply_hash
+        files = [[item for item in file.items() if not item[0].startswith("private_")] for file in self.reply["files"]]
+        return hash_bytes(json.dumps(self.reply | {"files": files}).encode())
+
     def list_file_ids(self) -> set[str]:
         return {file["file_id"] for file in self.reply.get("files", [])}
 
@@ -116,6 +123,10 @@ def get_member_name(device: str) -> str:
     return device.partition("/")[0]
 
 
+def get_public_name(file_id: str, name: str, project: str) -> str:
+    return f"project-file-{file_id[:12]}" if project else name
+
+
 def is_subscribed(subscription: Call, name: str, tag: str, sharer: str) -> bool:
     """Returns whether a new share of the device `sharer` passes the one filter of a `subscribe` call."""
     option, value = subscription.arguments[2:]
@@ -134,7 +145,7 @@ def are_replies_identical(sweep: list[Call]) -> bool:
         return len(states) == 1 and sweep[0].reply.get("state") == "ready"
     # A file can be retracted by a request that was sent before the sweep.
     is_answered = all(call.exit_code in (ExitCode.SUCCESS, ExitCode.UNKNOWN_FILE) for call in sweep)
-    return is_answered and len({call.reply_hash for call in sweep}) == 1
+    return is_answered and len({call.compute_public_hash() for call in sweep}) == 1
 
 
 class HistoryWriter:

@@ -119,9 +119,14 @@ class JobObserver:
         """A file counts once it has a job or an output, since the queue forgets the oldest completed jobs."""
         queued = {(str(Path(job["path"]).parent), job["file_id"]) for job in jobs}
         paths = {str(path) for path in self._root.glob("*/*")} | self._deleted_paths
+        files = self._group.catalog.list_files()[self._first_file_index :]
+        if any(file.project for file in files):
+            listed_files = self._node.run_command("list", phase=Phase.RESOLVE).reply.get("files", [])
+            readable_ids = {file["file_id"] for file in listed_files if "private_name" in file}
+            files = [file for file in files if not file.project or file.file_id in readable_ids]
         return all(
             (rule.operand, file.file_id) in queued or f"{rule.operand}/{file.name}" in paths
-            for file in self._group.catalog.list_files()[self._first_file_index :]
+            for file in files
             if file.is_live and file.state == "saved" and file.sharer != self._damaged_device
             for rule in self._subscriptions
             if rule.device != self._damaged_device and is_subscribed(rule, file.name, file.tag, file.sharer)

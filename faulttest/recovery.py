@@ -202,7 +202,7 @@ class Recovery:
     def _reconcile_catalog(self) -> None:
         """Learns the IDs of shares whose command was interrupted, and repeats interrupted retractions."""
         listed_files = self._admin.run_command("list", phase=Phase.VERIFY).reply.get("files", [])
-        ids_by_name = {file["name"]: file["file_id"] for file in listed_files}
+        ids_by_name = {file.get("private_name", file["name"]): file["file_id"] for file in listed_files}
         listed_ids = {file["file_id"] for file in listed_files}
         for file in self._catalog.list_files():
             file.file_id = file.file_id or ids_by_name.get(file.name, "")

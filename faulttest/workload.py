@@ -48,7 +48,9 @@ def describe_source(file: SharedFile, path: Path) -> dict[str, Any]:
     file.content = describe_plaintext(path, has_root_mtime=False)
     hashes = {"content": describe_plaintext(path), "subscribed_content": file.content}
     hashes["digest"] = file.directory_digest or compute_digest(read_plaintext(path))
-    return hashes | {name: getattr(file, name) for name in ("name", "size_bytes", "copy_count", "is_directory", "tag")}
+    return hashes | {
+        name: getattr(file, name) for name in ("name", "size_bytes", "copy_count", "is_directory", "tag", "project")
+    }
 
 
 def retract_file(node: Node, file: SharedFile, phase: Phase = Phase.LOAD) -> Call:

@@ -88,6 +88,7 @@ def check_refusals(model: Model) -> Iterator[Violation]:
             is_wrong = model.must_have_key(call.device, share) or any(
                 reshare.is_success
                 and admission_time < reshare.start
+                and model.must_be_on_roster(share.project, call.member, reshare.start, reshare.end)
                 and model.get_propagation_time(reshare.end) < call.start
                 and not model.may_be_lost(reshare)
                 and not model.may_be_rejected(reshare, call.end)

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from faulttest.checker.model import Model, Violation
-from faulttest.history import Call, Phase
+from faulttest.history import Call, Phase, get_public_name
 
 MAX_CONVERGENCE_S = 30
 
@@ -37,7 +37,7 @@ def check_index_digests(model: Model) -> Iterator[Violation]:
             for query in queries.pop(call.node, []):
                 if digest and digest == digests.get(call.node):
                     first = first_calls.setdefault((digest, *query.arguments), query)
-                    if first.reply_hash != query.reply_hash:
+                    if first.compute_public_hash() != query.compute_public_hash():
                         yield Violation(query, f"{query.arguments} differs from node {first.node} at digest {digest}")
             digests[call.node] = digest
 
@@ -47,8 +47,9 @@ def check_listed_files(model: Model) -> Iterator[Violation]:
     for call in model.distinct_lists:
         for file in call.reply["files"]:
             share = model.shares.get(file["file_id"])
-            expected = share and (share.name, share.size_bytes, share.call.member, False)
-            actual = (file["name"], file["size_bytes"], file["sharer"], file["is_conflicted"])
+            name = share and get_public_name(file["file_id"], share.name, share.project)
+            expected = share and (name, share.size_bytes, share.call.member, False, share.project)
+            actual = (file["name"], file["size_bytes"], file["sharer"], file["is_conflicted"], file.get("project", ""))
             if actual != expected and file["file_id"] not in reported_ids:
                 reported_ids.add(file["file_id"])
                 yield Violation(call, f"{file['file_id']} is listed as {actual}, expected {expected}")

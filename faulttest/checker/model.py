@@ -32,6 +32,7 @@ class Share:
     copy_count: int
     is_directory: bool
     tag: str
+    project: str = ""
     # When a client was first told that the share is saved.
     saved_time: float = math.inf
     # When a device of the sharer first sent `retract`. Whatever the reply, the file may be gone from then on.
@@ -225,6 +226,8 @@ class Model:
 
     def must_have_key(self, device: str, share: Share) -> bool:
         """Disregards `reshare`. A further device inherits the keys of its member's first one, which admitted it."""
+        if not self.must_be_on_roster(share.project, get_member_name(device), share.call.start, share.saved_time):
+            return False
         # The sharer passes the key on after a reinstatement, which takes its membership and its local records.
         if self.may_leave_group(share.call) and any(
             self.may_be_removed(sibling, share.call.start, share.call.end)
@@ -238,6 +241,43 @@ class Model:
             device = get_member_name(device)
         # A sharer with an old or empty disk may not know every member.
         return self.get_admission_time(device) < share.call.start and not self.may_be_lost(share.call)
+
+    def may_be_on_roster(self, project: str, member: str, request: Call, end: float) -> bool:
+        """Returns whether the caller of `request` may have seen `member` in `project`, from its start until `end`."""
+        additions, removals = self._list_roster_changes(project, member)
+        known_removals = [
+            call
+            for call in removals
+            if call.is_success and not self.may_be_lost(call) and not self.may_be_lost(request)
+            if (call.end if call.device == request.device else self.get_propagation_time(call.end)) < request.start
+        ]
+        return any(
+            addition.start < end and all(call.start < self._get_effect_time(addition) for call in known_removals)
+            for addition in additions
+        )
+
+    def must_be_on_roster(self, project: str, member: str, start: float, end: float) -> bool:
+        """Returns whether every device had `member` in `project` from `start` to `end`. The empty project is the group."""
+        additions, removals = self._list_roster_changes(project, member)
+        removal_times = [self.get_propagation_time(call.end) for call in removals if call.start < end]
+        return not project or any(
+            call.is_success
+            and max(removal_times, default=0) < call.start
+            and self.get_propagation_time(call.end) < start
+            and not self.may_be_lost(call)
+            for call in additions
+        )
+
+    def _list_roster_changes(self, project: str, member: str) -> tuple[list[Call], list[Call]]:
+        """Returns the calls that add `member`, and those that remove it."""
+        calls = [
+            call for call in self.calls["project"] if call.arguments[2] == project and member in call.arguments[3:]
+        ]
+        return [call for call in calls if call.operand == "add"], [call for call in calls if call.operand == "remove"]
+
+    def _get_effect_time(self, call: Call) -> float:
+        """The daemon may execute a request after its client was killed."""
+        return self.get_propagation_time(call.end) if call.exit_code is None else call.end
 
     def get_request_time(self, command: str, operand: str) -> float:
         return next((call.start for call in self.calls[command] if call.operand == operand), math.inf)
@@ -266,8 +306,8 @@ class Model:
         unidentified = {share.name: share for share in all_shares if "file_id" not in share.call.reply}
         for call in self.distinct_lists:
             for file in call.reply["files"]:
-                if file["name"] in unidentified:
-                    shares[file["file_id"]] = unidentified.pop(file["name"])
+                if (name := file.get("private_name", file["name"])) in unidentified:
+                    shares[file["file_id"]] = unidentified.pop(name)
         for call in self.calls["share"] + self.calls["status"]:
             if call.reply.get("state") == "saved" and (share := shares.get(call.reply["file_id"])):
                 share.saved_time = min(share.saved_time, call.end)
