@@ -24,7 +24,7 @@ PRIVATE_NAME_PATTERN = re.compile(rb"private-\d+\.(?:mov|card)")
 
 
 class ProjectDriver(RandomDriver):
-    """The permanent admins stay in every project, so that they can verify each file. The third admin is an editor there."""
+    """The permanent admins stay in every project, so that they can verify each file."""
 
     def iterate_rounds(self) -> Iterator[RoundResult]:
         group, rng = self._group, random.Random(f"{self._seed}/rosters")

@@ -257,7 +257,7 @@ class Model:
         )
 
     def must_be_on_roster(self, project: str, member: str, start: float, end: float) -> bool:
-        """Returns whether every device had `member` in `project` from `start` to `end`. The empty project is the group."""
+        """Returns whether every device had `member` in `project` throughout. The empty project is the group."""
         additions, removals = self._list_roster_changes(project, member)
         removal_times = [self.get_propagation_time(call.end) for call in removals if call.start < end]
         return not project or any(

@@ -74,7 +74,7 @@ class _Entitlements:
             self._reshares[call.operand].append(call)
 
     def may_read(self, member: str, file_id: str, use: Call | Event) -> bool:
-        """Returns whether the sharer may have had `member` on the roster when it wrapped the key, before `use` ended."""
+        """Returns whether `member` may have been on the sharer's roster at a wrap of the key before `use` ended."""
         share = self._model.shares.get(file_id)
         if not share or not share.project or share.call.member == member:
             return True

@@ -67,3 +67,7 @@ class ProjectTests(CheckerTestCase):
         self.history.add_call(0, "project remove alpha ann")
         self.share_private_file()
         self.assert_failed_checks("project_sharers")
+
+    def test_run_without_project_files_is_no_evidence(self) -> None:
+        self.history.events[0].details["scenario"] = "projects"
+        self.assert_failed_checks("project_coverage")

@@ -7,8 +7,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, ShareKind, SigningKey};
 use reelswarm_log::{
-    DeviceInfo, EntryKind, FileDescription, FileState, GroupId, Invitation, JoinRequest, Keyring, RemovalTarget, Role,
-    create_group,
+    Audience, DeviceInfo, EntryKind, FileDescription, FileState, GroupId, Invitation, JoinRequest, Keyring,
+    RemovalTarget, Role, create_group,
 };
 use reelswarm_proto::replica::{
     Command, CommandId, CommandOutput, ControlMessage, Event, Identity, Replica, ReplicaError, ShareState, ShareStatus,
@@ -276,13 +276,19 @@ impl Cluster {
     }
 
     pub fn begin_share(&mut self, index: usize, size_bytes: u64, copy_count: u8) -> FileId {
+        self.begin_share_with(index, size_bytes, copy_count, None)
+    }
+
+    pub fn begin_share_with(
+        &mut self,
+        index: usize,
+        size_bytes: u64,
+        copy_count: u8,
+        audience: Option<Audience>,
+    ) -> FileId {
         let output = self.run_command(
             index,
-            Command::BeginShare {
-                description: describe_file(size_bytes, copy_count),
-                replaced_id: None,
-                audience: None,
-            },
+            Command::BeginShare { description: describe_file(size_bytes, copy_count), replaced_id: None, audience },
         );
         let Ok(CommandOutput::ShareBegun { file_id, .. }) = output else { panic!("unexpected output {output:?}") };
         let copy = StoredCopy { size_bytes, completed_bytes: size_bytes, is_committed: true, is_corrupt: false };

@@ -1,0 +1,60 @@
+# Projects
+
+## The problem
+
+Every member got the key of every file, so a freelancer who joined for one film could read all later ones, and a title in a file name reached 600 people.
+A project has to withhold keys, names and tags, while all devices keep one index, and while releases that know no projects stay in the group (I15).
+
+## One index
+
+| Option | Verdict |
+|---|---|
+| A log for each project | Outsiders could not pin or relay, so a project of three laptops would have no storage device. Each project would need its own synchronization |
+| A new kind of `Share` | An earlier release would neither list nor repair the file, and its index would differ |
+| **An ordinary `Share` with a placeholder name, and extensions in the place of direct wraps** | Chosen. An earlier release regards them as wraps for devices that do not exist |
+
+An earlier release inside the project would then have opened the key, and its `reshare` would have given it to the whole group. So the associated data of a project's wraps differs,
+also for the keys that a new device inherits. Such a device reads nothing until its upgrade, which is the safe error.
+
+## The roster
+
+| Option | Verdict |
+|---|---|
+| A generation number for each member, of which the highest wins | A share would record the generation that it saw. A stolen admin could then sign an addition with an earlier number, and the automatic `Grant`s would give it every key since |
+| **Updates cite their predecessors by hash** | Chosen. A share cites the latest ones, which fixes its roster for good, and nobody can backdate an update |
+
+An automatic `Grant`, after a reinstatement for example, goes only to members that are on both the cited roster and the present one.
+
+A removal by any admin device counts, even a void one. A rejection by an earlier release cannot tell an honest removal from a thief's, and the opposite rule would give keys to a member whom an admin had removed.
+
+## Keys
+
+A project uses the group's [epochs](key-epochs.md), with the roster in the place of the current devices. Only `Rekey` epochs qualify: the epoch of an admission is known to the
+admitting admin, who may be an outsider.
+
+## Names
+
+The catalog is the only module that opens a name. The paths on which one could have left a device needed separate work:
+
+| Path | Resolution |
+|---|---|
+| `recover NAME` sent the name to every device | Once the group has a project, it lists the pins and then asks by ID |
+| Witness replies are read from the audit record, by an earlier release too after a rollback | `file_name` stays the placeholder, and `private_name` is a field of its own |
+| An unreadable file may have the name of a readable, older one | The name is refused. Choosing the readable file would deliver an old cut without a sign |
+| Anybody can sign a `Share` that names a project | Such a file has no `project` in lists, and no filter or subscription of the project selects it |
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| Fault simulator, release build, with rosters that change under every fault | 1,000 seeds in two runs, 10,717 saves and 11,330 checks of an outsider against a file: no violation |
+| Log properties against the naive fold | No difference. One early failure was the harness's: it signed a `Share` without its `Offer` |
+| The real `8964bde` binary in a group with a project | It lists, pins, repairs and compacts the file, and can neither fetch nor reshare it |
+@@EVIDENCE@@
+
+## What remains
+
+- The simulated year has no projects, so no long run covers their key holders under years of turnover.
+- The log can close a project, but no command does. Nobody can ask the sharers for a project's history.
+- A name is refused while its project has any later unreadable file. A member who has left a busy project therefore needs IDs.
+- The cost of a first `list` with tens of thousands of project files, each of which needs an unwrap, is not measured.
