@@ -310,6 +310,10 @@ impl Durability {
                 self.mark_file(file_id);
             }
         }
+        // An epoch can arrive after the `Share` that needs it, and a receipt needs both.
+        if change.added.iter().any(|entry| entry.kind() == EntryKind::Rekey) {
+            self.marked_files.extend(self.requests.iter_files());
+        }
         if change.is_membership_changed || change.is_validity_changed {
             self.has_device_change = true;
             self.update_collections(|collection| collection.expedite_probes(context.now));

@@ -8,6 +8,8 @@ use reelswarm_proto::replica::Command;
 use crate::cluster::Cluster;
 
 const NODE_COUNT: usize = 40;
+/// The first share also publishes an epoch. A save that waits for a repeated request takes 500 ms longer.
+const TOLERANCE: Duration = Duration::from_millis(200);
 
 /// Returns the audience of a new project with the members of the nodes at `indices`.
 fn create_project(cluster: &mut Cluster, indices: &[usize]) -> Audience {
@@ -31,10 +33,9 @@ fn measure_save(cluster: &mut Cluster, audience: Audience) -> Duration {
 fn project_of_two_in_a_large_group_saves_as_fast_as_the_group() {
     let mut cluster = Cluster::new(&"ab".repeat(NODE_COUNT / 2), 1);
     let project = create_project(&mut cluster, &[1, NODE_COUNT - 1]);
-    let [group_times, project_times] = [Audience::Everyone, project]
-        .map(|audience| Vec::from_iter((0..8).map(|_| measure_save(&mut cluster, audience))));
-    println!("group_times={group_times:?}, project_times={project_times:?}");
-    assert!(project_times.iter().max() <= group_times.iter().max());
+    let [group_time, project_time] = [Audience::Everyone, project]
+        .map(|audience| (0..8).map(|_| measure_save(&mut cluster, audience)).max().unwrap());
+    assert!(project_time <= group_time + TOLERANCE, "group_time={group_time:?}, project_time={project_time:?}");
 }
 
 #[test]
