@@ -32,6 +32,20 @@ A removal by any admin device counts, even a void one. A rejection by an earlier
 A project uses the group's [epochs](key-epochs.md), with the roster in the place of the current devices. Only `Rekey` epochs qualify: the epoch of an admission is known to the
 admitting admin, who may be an outsider.
 
+## Saving
+
+`saved` needs a key receipt from another machine, and placement chooses among all devices. So the sharer also asks eight devices of the roster, from the `Offer` on.
+In the replica tests' cluster of 40 devices, with a project of two, 64 saves of each kind over 8 seeds took these simulated times:
+
+| Audience | Median | Maximum |
+|---|---|---|
+| The group | 0.36 s | 0.44 s |
+| The project, with only the probes of placement | 2.16 s | 8.04 s |
+| With probes of the roster | 0.38 s | 1.14 s |
+| And with a holder that answers again when an epoch arrives | 0.40 s | 0.48 s |
+
+The slow saves of the third row were each the project's first. Its `Rekey` arrived after the `Share`, and the holder waited for the next request.
+
 ## Names
 
 The catalog is the only module that opens a name. The paths on which one could have left a device needed separate work:
@@ -50,7 +64,7 @@ The catalog is the only module that opens a name. The paths on which one could h
 | Fault simulator, release build, with rosters that change under every fault | 1,000 seeds in two runs, 10,717 saves and 11,330 checks of an outsider against a file: no violation |
 | Log properties against the naive fold | No difference. One early failure was the harness's: it signed a `Share` without its `Offer` |
 | The real `8964bde` binary in a group with a project | It lists, pins, repairs and compacts the file, and can neither fetch nor reshare it |
-@@EVIDENCE@@
+| Fault test, `projects`, seed 1, debug build, 9 daemons for 395 s | 95 faults, 52 roster changes, 117 project files, 314 fetches of them, and 193 by outsiders, which all failed: no violation. The author of the feature also wrote these checks |
 
 ## What remains
 
