@@ -35,6 +35,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Large files, the page cache and directories](large-files.md)
 - [Stalls, and the replica's lock on the data path](stalls-and-snapshots.md)
 - [Sources, outputs and directory shares](sources-and-outputs.md)
+- [Shares that resume](resumed-shares.md)
 - [Times, modes and extended attributes](file-attributes.md)
 - [Fetching some items of a directory](partial-fetch.md)
 - [Delta transfer](delta-transfer.md)
