@@ -13,6 +13,7 @@ from typing import NamedTuple
 from bench.concurrency import map_concurrently
 from faulttest import storage_probes
 from faulttest.crowd import CrowdRunner
+from faulttest.delivery_workload import run_delivery_client
 from faulttest.faults import get_backup_path
 from faulttest.feature_workload import FeatureClient
 from faulttest.group import Group
@@ -129,9 +130,11 @@ class RandomDriver(RoundDriver):
                 rng = random.Random(f"{seed}/features/{node.index}")
                 client = FeatureClient(self._group, self._workload, node, jobs[node], rng)
                 output_rng = random.Random(f"{seed}/outputs/{node.index}")
+                delivery_rng = random.Random(f"{seed}/deliveries/{node.index}")
                 for run_client in (
                     client.run_client,
                     OutputClient(self._group, self._workload, node, output_rng).run_client,
+                    partial(run_delivery_client, self._group, self._workload, node, plan.index, delivery_rng),
                 ):
                     load.start_task(partial(run_client, self._nodes_by_activity.index(node) + 1, load.stop_event))
             load.start_task(partial(exporter.write_exports, random.Random(f"{seed}/exports"), load.stop_event))

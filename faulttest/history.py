@@ -128,8 +128,11 @@ def get_public_name(file_id: str, name: str, project: str) -> str:
 
 
 def is_subscribed(subscription: Call, name: str, tag: str, sharer: str) -> bool:
-    """Returns whether a new share of the device `sharer` passes the one filter of a `subscribe` call."""
-    option, value = subscription.arguments[2:]
+    """Returns whether a new share of the device `sharer` passes the first filter of a `subscribe` call.
+
+    The files with the tag of an inbox are exactly those that are sent to its member.
+    """
+    option, value = subscription.arguments[2:4]
     matches = {
         "--tag": tag == value,
         "--pattern": fnmatchcase(name, value),

@@ -22,6 +22,11 @@ TAGS = ["dailies", "cuts", "proxies", "sound"]
 Job = dict[str, Any]
 
 
+def get_inbox_tag(round_index: int, member: str) -> str:
+    """Keeps the sends of earlier rounds out of a new inbox."""
+    return f"sent-{round_index}-{member}"
+
+
 class JobObserver:
     """The rules and jobs of one machine in one round."""
 
@@ -42,6 +47,7 @@ class JobObserver:
         sharer = rng.choice(self._group.list_current_nodes()).member
         filters = [("--tag", rng.choice(TAGS)), ("--pattern", f"*{rng.randrange(10)}.mov"), ("--sharer", sharer)]
         self._add_subscription("incoming", *rng.choice(filters))
+        self._add_subscription("inbox", "--tag", get_inbox_tag(self._plan.index, self._node.member), "--addressed")
         if self._node.index in self._plan.crowd.subscribers:
             directory = self._add_subscription("crowd", "--tag", CROWD_TAG)
             if rng.random() < 0.25:

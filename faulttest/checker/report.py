@@ -10,6 +10,7 @@ from typing import Any
 
 from faulttest.checker import (
     access,
+    deliveries,
     durability,
     fetches,
     freshness,
@@ -88,6 +89,7 @@ CHECKS = [
     jobs.check_subscriptions,
     jobs.check_queued_jobs,
     jobs.check_watches,
+    deliveries.check_verified_deliveries,
     storage.check_quotas,
     storage.check_free_space,
     storage.check_evictions,
@@ -163,6 +165,12 @@ def summarize_run(model: Model) -> dict[str, Any]:
             call.is_success and model.shares[call.operand].is_directory for call in model.decryptions
         ),
         "job_output_counts": Counter(fetch.request.command for fetch in model.background_fetches if fetch.output_paths),
+        "sent_output_count": sum(
+            "--addressed" in it.request.arguments for it in model.background_fetches if it.output_paths
+        ),
+        "delivery_states": Counter(
+            row["state"] for call in model.calls["delivery"] for row in call.reply.get("devices", [])
+        ),
         "export_count": len(model.events["export"]),
         "quota_audit_count": len(model.events["quota_audit"]),
         "lost_staging_count": len(model.events["lost_staging"]),
