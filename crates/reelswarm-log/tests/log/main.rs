@@ -15,6 +15,7 @@ mod owed_keys;
 mod project_properties;
 mod projects;
 mod removal;
+mod sends;
 mod sites;
 mod support;
 mod versions;

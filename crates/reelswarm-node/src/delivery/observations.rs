@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{Addressees, Log};
+use reelswarm_proto::rate_limit::{Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -16,13 +17,14 @@ use crate::rpc::{DeliveryStatus, QueryDelivery, RpcError};
 use crate::text::truncate_peer_text;
 use crate::wall_clock::get_unix_seconds;
 
-/// The devices that one poll asks: 0.3 MB, or 0.3% of a gigabit link if a client polls every second.
-const MAX_POLLED_DEVICE_COUNT: usize = 100;
+/// The devices that all polls together may ask. The requests compete with the sharer's pieces, and a device that finishes
+/// reports that by itself.
+const POLL_RATE: Rate = Rate { burst_tokens: 40, tokens_per_second: 5 };
 /// A poll asks a device again after this time if it is making progress, and after the second one if not.
 const ACTIVE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// An older answer counts as silence. Polls of a crowd of 2,000 take about this long.
-const MAX_ANSWER_AGE: Duration = Duration::from_secs(60);
+/// An answer counts as silence after this time, plus the time that polls need to ask every unverified device once.
+const MAX_ANSWER_AGE: Duration = Duration::from_secs(30);
 /// The answers about a further file replace those about the one that was queried least recently.
 const MAX_OBSERVED_FILE_COUNT: usize = 16;
 
@@ -74,10 +76,8 @@ struct Observation {
 }
 
 impl Observation {
-    fn get_current_answer(&self) -> Option<&Answer> {
-        self.answer
-            .as_ref()
-            .filter(|answer| answer.time >= self.min_answer_time && answer.time.elapsed() < MAX_ANSWER_AGE)
+    fn get_current_answer(&self, max_age: Duration) -> Option<&Answer> {
+        self.answer.as_ref().filter(|answer| answer.time >= self.min_answer_time && answer.time.elapsed() < max_age)
     }
 
     fn get_last_status(&self) -> Option<&DeliveryStatus> {
@@ -85,7 +85,7 @@ impl Observation {
     }
 
     fn is_poll_due(&self) -> bool {
-        let status = self.get_current_answer().and_then(|answer| answer.status.as_ref());
+        let status = self.get_current_answer(MAX_ANSWER_AGE).and_then(|answer| answer.status.as_ref());
         let is_active = status.is_some_and(|status| matches!(status.state, Queued | Fetching));
         self.request_time.elapsed() >= if is_active { ACTIVE_POLL_INTERVAL } else { IDLE_POLL_INTERVAL }
     }
@@ -93,15 +93,25 @@ impl Observation {
 
 type Observations = HashMap<DeviceId, Observation>;
 
-/// The most recently queried file is last.
 #[derive(Default)]
-pub(super) struct ObservationTable(Vec<(FileId, Observations)>);
+pub(super) struct ObservationTable {
+    /// The most recently queried file is last.
+    files: Vec<(FileId, Observations)>,
+    poll_bucket: TokenBucket,
+    /// The origin of the times of `poll_bucket`.
+    first_poll_time: Option<Instant>,
+}
 
 impl ObservationTable {
     fn open_file(&mut self, file_id: FileId) -> &mut Observations {
-        let entry = self.0.extract_if(.., |(other_id, _)| *other_id == file_id).next();
-        self.0.drain(..self.0.len().saturating_sub(MAX_OBSERVED_FILE_COUNT - 1));
-        &mut self.0.push_mut(entry.unwrap_or_else(|| (file_id, HashMap::new()))).1
+        let entry = self.files.extract_if(.., |(other_id, _)| *other_id == file_id).next();
+        self.files.drain(..self.files.len().saturating_sub(MAX_OBSERVED_FILE_COUNT - 1));
+        &mut self.files.push_mut(entry.unwrap_or_else(|| (file_id, HashMap::new()))).1
+    }
+
+    /// Returns whether a poll may ask one more device.
+    fn take_poll_request(&mut self, now: Instant) -> bool {
+        self.poll_bucket.take_tokens(POLL_RATE, 1, now - *self.first_poll_time.get_or_insert(now))
     }
 }
 
@@ -142,12 +152,12 @@ impl Evidence {
     }
 
     /// Returns the status of the device and the time of its report.
-    fn describe_device(&self, log: &Log, device_id: DeviceId) -> (DeliveryStatus, Option<u64>) {
+    fn describe_device(&self, log: &Log, device_id: DeviceId, max_age: Duration) -> (DeliveryStatus, Option<u64>) {
         if let Some(&reported_at) = self.verification_times.get(&device_id) {
             return (DeliveryStatus::new(Verified), Some(reported_at));
         }
         let observation = self.observations.get(&device_id);
-        let (state, reason) = match observation.map(Observation::get_current_answer) {
+        let (state, reason) = match observation.map(|observation| observation.get_current_answer(max_age)) {
             _ if !log.is_current(device_id) => (Failed, "it was removed from the group"),
             Some(Some(Answer { status: Some(status), reported_at, .. })) => {
                 return (status.clone(), Some(*reported_at));
@@ -164,14 +174,17 @@ impl Evidence {
         let (verified, missing): (Vec<_>, Vec<_>) =
             self.addressees.values().partition(|ids| ids.iter().any(is_verified));
         let missing_ids = BTreeSet::from_iter(missing.into_iter().flatten());
+        let device_ids = self.list_involved_devices();
+        let unverified_count = (device_ids.len() - self.verification_times.len()) as u64;
+        let max_age = MAX_ANSWER_AGE + Duration::from_secs(unverified_count / POLL_RATE.tokens_per_second);
         let describe_device = |device_id| {
             let ((status, reported_at), device) =
-                (self.describe_device(log, device_id), NamedDevice::new(log, device_id));
+                (self.describe_device(log, device_id, max_age), NamedDevice::new(log, device_id));
             let is_recipient = self.recipient_ids.contains(&device_id);
             let is_missing = if is_recipient { missing_ids.contains(&device_id) } else { status.state != Verified };
             DeviceDelivery { device, status, reported_at, is_recipient, is_missing }
         };
-        let mut devices = Vec::from_iter(self.list_involved_devices().into_iter().map(describe_device));
+        let mut devices = Vec::from_iter(device_ids.into_iter().map(describe_device));
         devices.sort_by_cached_key(|it| (!it.is_missing, !it.is_recipient, it.status.state, it.device.clone()));
         FileDelivery { recipient_count: self.addressees.len(), verified_recipient_count: verified.len(), devices }
     }
@@ -181,14 +194,17 @@ impl Deliveries {
     /// Asks the devices that `refresh` selects.
     pub async fn refresh_delivery(&self, file_id: FileId, refresh: Refresh) {
         let (evidence, group) = (self.collect_evidence(file_id), self.0.replica.list_current_devices());
-        let (mut device_ids, max_count) = match refresh {
+        let mut device_ids = match refresh {
             Refresh::Nobody => return,
-            Refresh::Poll => (evidence.select_polled_devices(), MAX_POLLED_DEVICE_COUNT),
-            Refresh::Everyone => (group.clone(), usize::MAX),
+            Refresh::Poll => evidence.select_polled_devices(),
+            Refresh::Everyone => group.clone(),
         };
         device_ids.retain(|id| !evidence.verification_times.contains_key(id) && group.binary_search(id).is_ok());
-        device_ids.truncate(max_count);
         let start_time = Instant::now();
+        device_ids.retain(|_| refresh != Refresh::Poll || self.0.observations.lock().take_poll_request(start_time));
+        if device_ids.is_empty() {
+            return;
+        }
         let update_observations = |update: fn(&mut Observation, Instant)| {
             let mut table = self.0.observations.lock();
             let observations = table.open_file(file_id);

@@ -60,7 +60,7 @@ impl Deliveries {
                 select_candidate(candidates, name, &DEVICES).map(Recipient::Device)
             }),
             Some(("site", name)) => Ok(Recipient::Site(name.to_owned())),
-            //PROJECT
+            Some(("project", name)) => catalog.resolve_project(name).map(Recipient::Project),
             Some(("member", name)) => catalog.resolve_member(name).map(Recipient::Member),
             _ => catalog.resolve_member(selector).map(Recipient::Member),
         }
@@ -71,18 +71,20 @@ impl Deliveries {
         let (replica, sent_at_unix_seconds) = (&self.0.replica, get_unix_seconds());
         let command = Command::Send { file_id, recipients: recipients.iter().cloned().collect(), sent_at_unix_seconds };
         replica.run_command(command).await?;
-        Ok(replica.read_log(|log| {
-            let addressees = log.expand_recipients(file_id, &recipients);
+        Ok(self.describe_send(file_id, &recipients))
+    }
+
+    pub fn describe_send(&self, file_id: FileId, recipients: &BTreeSet<Recipient>) -> SentFile {
+        self.0.replica.read_log(|log| {
+            let addressees = log.expand_recipients(file_id, recipients);
             let index = KeyHolderIndex::new(log);
             let holders = index.get_holders(log, file_id);
-            let keyless = addressees.values().filter(|ids| ids.iter().all(|&id| index.find_member(&holders, id).is_none()));
+            let keyless =
+                addressees.values().filter(|ids| ids.iter().all(|&id| index.find_member(&holders, id).is_none()));
             let keyless = BTreeSet::from_iter(keyless.flatten().map(|&device_id| NamedDevice::new(log, device_id)));
-            let warning = (!keyless.is_empty()).then(|| {
-                let (names, id) = (name_devices(keyless.iter()), abbreviate_id(file_id));
-                format!("a send gives no key, and these devices lack it: {names}; they get the file after `reelswarm reshare {id}`")
-            });
+            let warning = (!keyless.is_empty()).then(|| describe_missing_keys(file_id, &keyless));
             SentFile { file_id, recipient_count: addressees.len(), warnings: Vec::from_iter(warning) }
-        }))
+        })
     }
 }
 
@@ -98,4 +100,11 @@ fn refuse_recipient(selector: &str, recipient: &Recipient, is_outside_project: b
         }
         _ => format!("recipient {selector:?} includes only the sharer"),
     })
+}
+
+fn describe_missing_keys(file_id: FileId, devices: &BTreeSet<NamedDevice>) -> String {
+    let (names, id) = (name_devices(devices.iter()), abbreviate_id(file_id));
+    format!(
+        "a send gives no key, and these devices lack it: {names}; run `reelswarm reshare {id}`, and they get the file"
+    )
 }

@@ -11,6 +11,7 @@ mod router;
 mod stream;
 mod survey;
 mod sweep;
+mod sweep_pacer;
 
 pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
 pub(crate) use self::messages::{

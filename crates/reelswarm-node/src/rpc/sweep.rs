@@ -11,37 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use super::RpcClient;
-
-/// At about 3 kB a handshake, a sweep takes 50 Mbit/s.
-const REQUEST_INTERVAL: Duration = Duration::from_micros(500);
-/// Each request takes a descriptor, and on a LAN an entry of the ARP table, of which Linux has 1,024.
-const MAX_PENDING_REQUEST_COUNT: usize = 1000;
-/// Covers three round trips between continents.
-const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(1100);
-/// A sweep continues while answers arrive at least this often.
-const MAX_ANSWER_GAP: Duration = Duration::from_millis(250);
-
-struct SweepProgress {
-    last_start_time: Instant,
-    last_answer_time: Instant,
-    slowest_answer: Duration,
-}
-
-impl SweepProgress {
-    fn new(now: Instant) -> Self {
-        Self { last_start_time: now, last_answer_time: now, slowest_answer: Duration::ZERO }
-    }
-
-    fn record_answer(&mut self, duration: Duration, now: Instant) {
-        (self.slowest_answer, self.last_answer_time) = (self.slowest_answer.max(duration), now);
-    }
-
-    /// Returns when the pending devices count as silent, if no further request starts.
-    fn compute_end_time(&self, previous_slowest: Duration) -> Instant {
-        let answer_timeout = MIN_ANSWER_TIMEOUT.max(2 * self.slowest_answer.max(previous_slowest));
-        (self.last_start_time + answer_timeout).max(self.last_answer_time + MAX_ANSWER_GAP)
-    }
-}
+use super::sweep_pacer::SweepPacer;
 
 /// Carries the evidence of slow devices from one sweep to the next.
 #[derive(Clone)]
@@ -62,27 +32,24 @@ impl Sweeper {
         F: Future<Output = bool> + Send + 'static,
     {
         let (mut requests, mut pending) = (requests.peekable(), FuturesUnordered::new());
-        let (mut next_start_time, mut progress) = (Instant::now(), SweepProgress::new(Instant::now()));
-        let previous_slowest = *self.slowest_answer.lock();
+        let mut pacer = SweepPacer::new(*self.slowest_answer.lock(), Instant::now());
         while requests.peek().is_some() || !pending.is_empty() {
-            let may_start = requests.peek().is_some() && pending.len() < MAX_PENDING_REQUEST_COUNT;
+            let start_time = requests.peek().and_then(|_| pacer.compute_next_start_time());
             tokio::select! {
                 biased;
-                Some(duration) = pending.next() => if let Some(duration) = duration {
-                    progress.record_answer(duration, Instant::now());
-                },
-                () = sleep_until(next_start_time), if may_start => {
-                    pending.extend(requests.next().map(time_request));
-                    (next_start_time, progress.last_start_time) = (next_start_time + REQUEST_INTERVAL, Instant::now());
+                Some((index, duration)) = pending.next() => pacer.record_end(index, duration, Instant::now()),
+                () = sleep_until(start_time.unwrap_or_else(Instant::now)), if start_time.is_some() => {
+                    let index = pacer.record_start(Instant::now());
+                    pending.extend(requests.next().map(|request| time_request(index, request)));
                 }
-                () = sleep_until(progress.compute_end_time(previous_slowest)), if requests.peek().is_none() => break,
+                () = sleep_until(pacer.compute_end_time()), if requests.peek().is_none() => break,
             }
         }
-        *self.slowest_answer.lock() = progress.slowest_answer;
+        *self.slowest_answer.lock() = pacer.slowest_answer();
         let Ok(permit) = self.background_permit.clone().try_acquire_owned() else { return };
         let slowest_answer = self.slowest_answer.clone();
         tokio::spawn(async move {
-            while let Some(duration) = pending.next().await {
+            while let Some((_, duration)) = pending.next().await {
                 let mut slowest = slowest_answer.lock();
                 *slowest = slowest.max(duration.unwrap_or_default());
             }
@@ -91,10 +58,10 @@ impl Sweeper {
     }
 }
 
-/// Returns `None` if `request` gets no answer.
-async fn time_request(request: impl Future<Output = bool>) -> Option<Duration> {
+/// The duration is `None` if `request` gets no answer.
+async fn time_request(index: usize, request: impl Future<Output = bool>) -> (usize, Option<Duration>) {
     let start_time = Instant::now();
-    request.await.then(|| start_time.elapsed())
+    (index, request.await.then(|| start_time.elapsed()))
 }
 
 impl RpcClient {
@@ -117,34 +84,20 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn slow_and_recent_answers_extend_a_sweep() {
-        let (origin, milliseconds) = (Instant::now(), Duration::from_millis);
-        let compute_duration = |answer_duration, answer_time, previous_slowest| {
-            let mut progress = SweepProgress::new(origin);
-            progress.record_answer(milliseconds(answer_duration), origin + milliseconds(answer_time));
-            (progress.compute_end_time(milliseconds(previous_slowest)) - origin).as_millis()
-        };
-        assert_eq!(compute_duration(10, 10, 0), 1100);
-        assert_eq!(compute_duration(900, 900, 0), 1800);
-        assert_eq!(compute_duration(10, 1000, 0), 1250);
-        assert_eq!(compute_duration(10, 10, 2000), 4000);
-    }
-
     #[tokio::test]
     async fn sweep_asks_every_device_and_ends_without_the_silent_ones() {
         let answer_count = Arc::new(AtomicUsize::new(0));
         let create_request = |index| {
             let answer_count = answer_count.clone();
             async move {
-                if index < MAX_PENDING_REQUEST_COUNT - 1 {
+                if index < 200 {
                     pending::<()>().await;
                 }
                 answer_count.fetch_add(1, Ordering::Relaxed);
                 true
             }
         };
-        Sweeper::new().run_requests((0..MAX_PENDING_REQUEST_COUNT + 99).map(create_request)).await;
+        Sweeper::new().run_requests((0..300).map(create_request)).await;
         assert_eq!(answer_count.load(Ordering::Relaxed), 100);
     }
 }

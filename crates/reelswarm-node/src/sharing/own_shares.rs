@@ -8,7 +8,7 @@ use reelswarm_crypto::FileKey;
 use reelswarm_crypto::SealedDigest;
 use reelswarm_crypto::ShareKind;
 use reelswarm_log::FileState;
-use reelswarm_log::{Audience, FileDescription};
+use reelswarm_log::{Audience, FileDescription, Recipient};
 use reelswarm_proto::replica::{self, Command, CommandOutput};
 
 use super::{ShareState, ShareStatus, Shares, UnreachableHolder};
@@ -25,6 +25,7 @@ pub struct ShareDescription {
     pub copy_count: u8,
     pub replaced_id: Option<FileId>,
     pub audience: Option<Audience>,
+    pub recipients: Vec<Recipient>,
 }
 
 impl Shares {
@@ -100,11 +101,12 @@ impl Shares {
         if self.replica.has_reconciled() {
             self.replica.wait_until_synced().await;
         }
-        let ShareDescription { name, size_bytes, kind, tags, copy_count, replaced_id, audience } = description;
+        let ShareDescription { name, size_bytes, kind, tags, copy_count, replaced_id, audience, recipients } =
+            description;
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
         let name = description.name.clone();
-        match self.replica.run_command(Command::BeginShare { description, replaced_id, audience }).await? {
+        match self.replica.run_command(Command::BeginShare { description, replaced_id, audience, recipients }).await? {
             CommandOutput::ShareBegun { file_id, file_key } => {
                 self.state.monitor.add_share(file_id, name);
                 Ok((file_id, file_key))

@@ -107,6 +107,7 @@ pub struct ShareOptions {
     pub replaced_id: Option<FileId>,
     /// `None` if the user has named none.
     pub audience: Option<reelswarm_log::Audience>,
+    pub recipients: Vec<reelswarm_log::Recipient>,
     /// Identifies the item of a watch. `None` for a share by command.
     pub origin: Option<PathBuf>,
 }

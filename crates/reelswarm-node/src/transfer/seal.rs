@@ -45,7 +45,8 @@ impl Transfers {
     /// Returns as soon as the file can be fetched. Sealing continues in the background.
     /// Also returns warnings about the metadata that the share lacks.
     pub async fn start_share(&self, options: ShareOptions) -> Result<(FileId, Vec<String>), NodeError> {
-        let ShareOptions { path, name, tags, copy_count, link_policy, replaced_id, audience, origin } = options;
+        let ShareOptions { path, name, tags, copy_count, link_policy, replaced_id, audience, recipients, origin } =
+            options;
         let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
             NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
         })?;
@@ -68,6 +69,7 @@ impl Transfers {
             copy_count,
             replaced_id,
             audience,
+            recipients,
         };
 
         // A task of its own, so that a client that disconnects cannot leave an offer without an outcome.

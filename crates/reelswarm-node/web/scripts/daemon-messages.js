@@ -29,6 +29,7 @@ const REPLACEMENTS = [
   [/`reelswarm invite --device`/, "“Add my device…”"],
   [/`reelswarm remove MEMBER`/, "“Remove…”"],
   [/run `reelswarm reshare[^`]*`/, "use “Reshare”"],
+  [/run `reelswarm subscribe DIRECTORY --addressed`/, "add an inbox in Subscriptions"],
   [/run `reelswarm fetch \w+`/, "fetch it"],
   [/run `reelswarm unconfirmed`/, "decide in Members"],
   [/with `reelswarm unconfirmed`/, "in Members"],

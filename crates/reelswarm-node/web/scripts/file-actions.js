@@ -58,6 +58,10 @@ export function parseTags(text) {
   return [...new Set(text.split(",").map((tag) => tag.trim()))].filter(Boolean);
 }
 
+export function createRecipientsInput(attributes) {
+  return createInput({ placeholder: "ben, device:suite-3, site:paris", ...attributes });
+}
+
 export function createLinkOption(input) {
   return createElement("label.inline", {}, input, "Follow links: include what symbolic links point to outside");
 }
@@ -81,6 +85,7 @@ function openShareForm({ title, tags, replaces, audience = createAudienceField()
   const nameInput = createInput({ placeholder: "Same as on disk" });
   const tagsInput = createInput({ placeholder: "dailies, ep104", value: tags.join(", ") });
   const copyCountInput = createInput({ type: "number", min: 2, max: 16, value: 2, required: true });
+  const recipientsInput = createRecipientsInput();
   const followLinksInput = createInput({ type: "checkbox" });
   const fields = [
     createField("Name", nameInput),
@@ -101,6 +106,7 @@ function openShareForm({ title, tags, replaces, audience = createAudienceField()
       replaces,
       ...audienceParameters,
       tags: parseTags(tagsInput.value),
+      recipients: parseTags(recipientsInput.value),
       copy_count: copyCountInput.valueAsNumber,
     };
     const pendingReply = postJson("share", { ...request, follow_links: followLinksInput.checked });
@@ -117,7 +123,13 @@ function openShareForm({ title, tags, replaces, audience = createAudienceField()
   }
 
   const fieldRow = createElement("div.field-row", {}, fields);
-  const content = [picker.element, audience.element, fieldRow, createLinkOption(followLinksInput)];
+  const content = [
+    picker.element,
+    audience.element,
+    fieldRow,
+    createField("Send to (optional)", recipientsInput),
+    createLinkOption(followLinksInput),
+  ];
   const onSubmit = (dialog) => picker.submitPath((path) => shareFile(path, dialog));
   openDialog({ title, content, submitLabel: "Share", onSubmit, isCancellable: true });
 }

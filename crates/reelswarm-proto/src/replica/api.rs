@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
 use reelswarm_log::{
-    Audience, DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role,
-    TokenId, UnconfirmedEffect, VerifiedEntry,
+    Audience, DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, Recipient,
+    RemovalTarget, Role, TokenId, UnconfirmedEffect, VerifiedEntry,
 };
 
 use super::{
@@ -34,6 +34,8 @@ pub enum Command {
         replaced_id: Option<FileId>,
         /// `None` if the user has named none. A new version inherits it.
         audience: Option<Audience>,
+        /// The file is sent to these in the same write.
+        recipients: Vec<Recipient>,
     },
     /// Publishes the share and pins the local copy, which must be committed.
     FinishShare {
@@ -57,7 +59,7 @@ pub enum Command {
     /// Names recipients of a file, and gives them no key.
     Send {
         file_id: FileId,
-        recipients: Vec<reelswarm_log::Recipient>,
+        recipients: Vec<Recipient>,
         sent_at_unix_seconds: u64,
     },
     /// Announces the copy, after fetching it with [`Action::FetchCopy`] if necessary. Succeeds once the intent is on

@@ -4,7 +4,7 @@
 
 use reelswarm_crypto::{FileId, FileKey, MAX_FILE_BYTES, SigningKey};
 use reelswarm_log::{
-    Audience, Author, AuthorError, FileDescription, FileState, Manifest, RemovalTarget, VerifiedEntry,
+    Audience, Author, AuthorError, FileDescription, FileState, Manifest, Recipient, RemovalTarget, VerifiedEntry,
 };
 
 use super::{
@@ -90,8 +90,8 @@ impl Replica {
     pub(super) fn execute_command(&mut self, command: Command) -> CommandResult {
         let (author, log) = (self.core.get_author(), &self.core.log);
         let entries = match command {
-            Command::BeginShare { description, replaced_id, audience } => {
-                return self.begin_share(description, replaced_id, audience);
+            Command::BeginShare { description, replaced_id, audience, recipients } => {
+                return self.begin_share(description, replaced_id, audience, &recipients);
             }
             Command::FinishShare { file_id, manifest_root, sealed_digest, record } => {
                 self.finish_share(file_id, Manifest { root: manifest_root, sealed_digest }, &record)?
@@ -225,6 +225,7 @@ impl Replica {
         description: FileDescription,
         replaced_id: Option<FileId>,
         audience: Option<Audience>,
+        recipients: &[Recipient],
     ) -> CommandResult {
         if !(MIN_COPY_COUNT..=MAX_COPY_COUNT).contains(&description.copy_count) {
             return Err(ReplicaError::InvalidCopyCount(description.copy_count));
@@ -234,8 +235,9 @@ impl Replica {
         }
         let file_key = FileKey::generate(&mut self.rng);
         let file_id = file_key.compute_file_id(self.next_share_number);
-        let entries =
-            self.core.get_author().offer_file(file_id, &file_key, description, replaced_id, audience, &mut self.rng)?;
+        let (author, shared_at) = (self.core.get_author(), description.shared_at_unix_seconds);
+        let mut entries = author.offer_file(file_id, &file_key, description, replaced_id, audience, &mut self.rng)?;
+        entries.extend(author.sign_sends(file_id, recipients, shared_at)?);
         self.next_share_number.counter += 1;
         Ok((CommandOutput::ShareBegun { file_id, file_key }, entries))
     }

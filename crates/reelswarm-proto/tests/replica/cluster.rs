@@ -288,7 +288,12 @@ impl Cluster {
     ) -> FileId {
         let output = self.run_command(
             index,
-            Command::BeginShare { description: describe_file(size_bytes, copy_count), replaced_id: None, audience },
+            Command::BeginShare {
+                description: describe_file(size_bytes, copy_count),
+                replaced_id: None,
+                audience,
+                recipients: Vec::new(),
+            },
         );
         let Ok(CommandOutput::ShareBegun { file_id, .. }) = output else { panic!("unexpected output {output:?}") };
         let copy = StoredCopy { size_bytes, completed_bytes: size_bytes, is_committed: true, is_corrupt: false };

@@ -101,7 +101,12 @@ fn different_floods_to_each_device_stay_within_the_quota_with_equal_entries() {
 
     let result = cluster.run_command(
         sibling,
-        Command::BeginShare { description: describe_file(FILE_BYTES, 2), replaced_id: None, audience: None },
+        Command::BeginShare {
+            description: describe_file(FILE_BYTES, 2),
+            replaced_id: None,
+            audience: None,
+            recipients: Vec::new(),
+        },
     );
     assert!(matches!(result, Err(ReplicaError::Author(AuthorError::QuotaExceeded { .. }))), "{result:?}");
     cluster.remove_device(FLOODER);

@@ -13,8 +13,15 @@ use crate::node::{Disk, DiskMode, Node};
 fn own_entry_is_neither_visible_nor_acknowledged_before_it_is_durable() {
     let mut cluster = Cluster::new("abc", 1);
     cluster.nodes[0].disk_mode = DiskMode::Stalled;
-    let command_id = cluster
-        .submit_command(0, Command::BeginShare { description: describe_file(1, 2), replaced_id: None, audience: None });
+    let command_id = cluster.submit_command(
+        0,
+        Command::BeginShare {
+            description: describe_file(1, 2),
+            replaced_id: None,
+            audience: None,
+            recipients: Vec::new(),
+        },
+    );
     cluster.advance_clock(TIMEOUT);
     assert_eq!([0, 1].map(|index| cluster.count_entries(index, EntryKind::Offer)), [0, 0]);
     assert!(!cluster.get_process(0).results.contains_key(&command_id));

@@ -64,7 +64,12 @@ fn requested_copies_are_spread_over_sites() {
     for copy_count in [0, 1, 17] {
         let result = cluster.run_command(
             0,
-            Command::BeginShare { description: describe_file(1, copy_count), replaced_id: None, audience: None },
+            Command::BeginShare {
+                description: describe_file(1, copy_count),
+                replaced_id: None,
+                audience: None,
+                recipients: Vec::new(),
+            },
         );
         assert_eq!(result.unwrap_err(), ReplicaError::InvalidCopyCount(copy_count));
     }

@@ -14,6 +14,7 @@ fn share_version(cluster: &mut Cluster, index: usize, replaced_id: FileId) -> Fi
         description: describe_file(FILE_BYTES, 2),
         replaced_id: Some(replaced_id),
         audience: None,
+        recipients: Vec::new(),
     };
     let output = cluster.run_command(index, command);
     let Ok(CommandOutput::ShareBegun { file_id, .. }) = output else { panic!("unexpected output {output:?}") };

@@ -180,7 +180,7 @@ impl World {
         };
         self.submit_command(
             machine_index,
-            Command::BeginShare { description, replaced_id, audience: requested },
+            Command::BeginShare { description, replaced_id, audience: requested, recipients: Vec::new() },
             continuation,
         );
     }

@@ -120,7 +120,10 @@ impl Scenario {
         let (name, kind, tags) = ("cut.mov".to_owned(), ShareKind::File, Vec::new());
         let description =
             FileDescription { name, size_bytes: FILE_BYTES, kind, tags, copy_count: 2, shared_at_unix_seconds: 0 };
-        self.run_command(sharer, Command::BeginShare { description, replaced_id: None, audience: None });
+        self.run_command(
+            sharer,
+            Command::BeginShare { description, replaced_id: None, audience: None, recipients: Vec::new() },
+        );
         let Some(CommandOutput::ShareBegun { file_id, ref file_key }) = self.network.get_replica(sharer).last_output
         else {
             unreachable!("writes complete at once, so the command has completed")

@@ -173,7 +173,12 @@ impl World {
         };
         self.submit_command(
             machine_index,
-            Command::BeginShare { description: description.clone(), replaced_id: None, audience: None },
+            Command::BeginShare {
+                description: description.clone(),
+                replaced_id: None,
+                audience: None,
+                recipients: Vec::new(),
+            },
             Continuation::BeginShare(description),
         );
     }

@@ -20,8 +20,8 @@ use crate::output::table::render_table;
 use crate::output::text::{format_count, format_size, format_timestamp};
 use crate::session::Session;
 
-/// The daemon asks each device at most once a second, and knows at once of one that has finished.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The daemon limits the requests that polls cause.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct RecipientArguments {
@@ -64,7 +64,7 @@ pub async fn send_file(session: &Session, SendArguments { selector, to }: SendAr
 }
 
 pub async fn print_delivery(session: &Session, arguments: DeliveryArguments) -> CommandResult {
-    let request = GetDelivery { file: arguments.selector.file, is_local: false, is_poll: false };
+    let request = GetDelivery { file: arguments.selector.file, is_local: false, is_poll: arguments.wait };
     let mut delivery = session.client.send_request(request).await?;
     let mut result = Ok(());
     if arguments.wait {

@@ -1,5 +1,7 @@
 //! The sharer's operations on a file.
 
+use std::collections::BTreeSet;
+
 use reelswarm_proto::replica::MIN_COPY_COUNT;
 use reelswarm_store::LinkPolicy;
 
@@ -9,7 +11,6 @@ use crate::api::messages::{DismissShare, FileReference, GetShareStatus, ListShar
 use crate::catalog::FileVersions;
 use crate::error::NodeError;
 use crate::sharing::{ShareState, ShareStatus};
-use crate::text::abbreviate_id;
 use crate::transfer::ShareOptions;
 
 pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result<ShareStatus, NodeError> {
@@ -23,11 +24,11 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
     };
     let audience = services.catalog.resolve_audience(request.project.as_deref(), request.everyone)?;
     let recipients = match &request.recipients[..] {
-        [] => None,
+        [] => BTreeSet::new(),
         selectors => {
             let own_id = services.replica.device_id();
             let audience = services.replica.read_log(|log| log.select_audience(own_id, audience, replaced_id))?;
-            Some(services.deliveries.resolve_recipients(selectors, audience, own_id).await?)
+            services.deliveries.resolve_recipients(selectors, audience, own_id).await?
         }
     };
     let options = ShareOptions {
@@ -38,20 +39,13 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
         link_policy,
         replaced_id,
         audience,
+        recipients: recipients.iter().cloned().collect(),
         origin: None,
     };
     let (file_id, mut warnings) = services.transfers.start_share(options).await?;
-    let mut recipient_count = None;
-    if let Some(recipients) = recipients {
-        let sent_file = services.deliveries.send_file(file_id, recipients).await.map_err(|error| {
-            NodeError::new(
-                error.kind,
-                format!("share {} has started, but is not sent: {error}", abbreviate_id(file_id)),
-            )
-        })?;
-        warnings.extend(sent_file.warnings);
-        recipient_count = Some(sent_file.recipient_count);
-    }
+    let sent_file = (!recipients.is_empty()).then(|| services.deliveries.describe_send(file_id, &recipients));
+    let recipient_count = sent_file.as_ref().map(|sent_file| sent_file.recipient_count);
+    warnings.extend(sent_file.into_iter().flat_map(|sent_file| sent_file.warnings));
     warnings.extend(replaced_id.and_then(|_| versions.check_latest(file_id)));
     Ok(ShareStatus { warnings, recipient_count, ..services.shares.get_share_status(file_id)? })
 }

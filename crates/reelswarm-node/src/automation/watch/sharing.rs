@@ -81,6 +81,7 @@ impl Watcher<'_> {
         });
         let origin = Some(self.rule.build_origin(&path.file_name().unwrap_or_default().to_string_lossy()));
         let options = ShareOptions {
+            recipients: Vec::new(),
             path: path.to_owned(),
             name: None,
             tags,

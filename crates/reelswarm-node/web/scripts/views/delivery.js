@@ -4,20 +4,20 @@ import { getJson, postJson } from "../api.js";
 import { formatMessage } from "../daemon-messages.js";
 import { createCloseSignal, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
-import { parseTags } from "../file-actions.js";
+import { createRecipientsInput, parseTags } from "../file-actions.js";
 import { capitalizeText, formatCount, formatId, formatSize, formatTime } from "../format.js";
 import { showChange, showError } from "../notifications.js";
-import { createBadge, createButton, createField, createHint, createInput, createProgressBar } from "../widgets.js";
+import { createBadge, createButton, createField, createHint, createProgressBar } from "../widgets.js";
 import { createDeviceList, formatState } from "./device-list.js";
 
 /** The details panel names this many of the missing devices. */
 const MAX_PREVIEW_COUNT = 5;
 const POLL_INTERVAL_MS = 1000;
 /** Only a request that is no poll finds the fetchers that are not recipients. It asks every device. */
-const POLLS_PER_FULL_REQUEST = 30;
+const POLLS_PER_FULL_REQUEST = 120;
 
 function openSendDialog(file) {
-  const recipientsInput = createInput({ required: true, placeholder: "ben, device:suite-3, site:paris" });
+  const recipientsInput = createRecipientsInput({ required: true });
   openDialog({
     title: `Send “${file.name}”`,
     content: [
