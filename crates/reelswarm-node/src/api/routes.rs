@@ -37,7 +37,7 @@ use crate::file_events::EventPage;
 use crate::jobs::Job;
 use crate::removal::{DecisionOutcome, RemovalPlan, UnansweredFile};
 use crate::replica::Freshness;
-use crate::sharing::{AtRiskFile, ShareStatus};
+use crate::sharing::{RiskReport, ShareStatus};
 
 /// Present on a reply that was computed while too few devices answered. It is not part of the body, so that equal
 /// indexes give byte-identical bodies.
@@ -127,7 +127,7 @@ define_routes! {
     POST "/v1/unseed"        UnseedFile       => FileReference,             storage::unseed_file, BestEffort;
     POST "/v1/gc"            CollectGarbage   => GarbageReport,             storage::collect_garbage, Local;
     POST "/v1/scrub"         ScrubStore       => ScrubReport,               storage::scrub_store, Local;
-    GET  "/v1/at-risk"       ListAtRiskFiles  => FileList<AtRiskFile>,      storage::list_at_risk_files;
+    GET  "/v1/at-risk"       ListAtRiskFiles  => RiskReport,                storage::list_at_risk_files;
     POST "/v1/drain"         SetDraining      => DrainStatus,               storage::set_draining, Local;
     GET  "/v1/drain"         GetDrainStatus   => DrainStatus,               storage::get_drain_status, Local;
     GET  "/v1/recoverable"   ListRecoverable  => RecoverableList,           storage::list_recoverable_files;

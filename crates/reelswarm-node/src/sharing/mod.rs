@@ -18,7 +18,7 @@ pub(crate) use self::monitor::{ShareMonitor, run_share_monitor};
 pub use self::own_shares::ShareDescription;
 pub(crate) use self::unsaved_shares::FailedShareTable;
 pub use self::unsaved_shares::UnsavedShare;
-pub use self::views::{AtRiskFile, ShareState, ShareStatus, UnreachableHolder};
+pub use self::views::{RiskReport, ShareState, ShareStatus, UnreachableHolder};
 use crate::copies::Copies;
 use crate::file_events::EventLog;
 use crate::replica::ReplicaHandle;

@@ -61,11 +61,13 @@ impl Shares {
                 key_holders: None,
                 unreachable_holders: Vec::new(),
                 is_single_machine: false,
+                is_single_site: false,
                 warnings: Vec::new(),
             };
             if let Some(durability) = replica.get_file_durability(file_id) {
                 status.required_copy_count = durability.required_copy_count;
                 status.is_single_machine = durability.is_single_machine;
+                status.is_single_site = durability.is_single_site;
                 for copy in durability.copies.into_iter().filter(|copy| copy.is_pinned) {
                     let outage = copy.outage_duration.zip(replica.log().get_device(copy.device_id));
                     status.unreachable_holders.extend(outage.map(|(duration, device)| UnreachableHolder {

@@ -8,20 +8,25 @@ use reelswarm_proto::replica::{FileDurability, Replica};
 
 use super::Shares;
 use super::key_survey::KeySurvey;
-use super::views::{AtRiskFile, KeyHolders};
+use super::views::{AtRiskFile, KeyHolders, RiskReport};
 use crate::catalog::{find_file_name, list_file_ids};
 use crate::rpc::RpcClient;
 use crate::text::abbreviate_id;
 
 impl Shares {
-    /// Returns the files with too few pinned copies, those with the fewest first.
-    pub fn list_at_risk_files(&self) -> Vec<AtRiskFile> {
+    /// Returns the files with too few pinned copies, those with the fewest first, and the other files that are in one site.
+    pub fn report_copy_risks(&self) -> RiskReport {
         let (file_ids, mut files) = (list_file_ids(&self.replica, |state| state == FileState::Live), Vec::new());
         self.replica.read_in_batches(&file_ids, |replica, file_ids| {
-            files.extend(replica.list_files_at_risk(file_ids).into_iter().map(|file| add_private_name(replica, file)));
+            files.extend(replica.list_weakly_held_files(file_ids).into_iter().map(|file| add_private_name(replica, file)));
         });
         files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
-        files.into_iter().map(AtRiskFile::from).collect()
+        let (files, single_site_files): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|file| file.pinned_copy_count < file.required_copy_count);
+        RiskReport {
+            files: files.into_iter().map(Into::into).collect(),
+            single_site_files: single_site_files.into_iter().map(Into::into).collect(),
+        }
     }
 
     /// Returns `None` unless the file is live.

@@ -37,6 +37,9 @@ pub struct ShareStatus {
     /// Present only in the reply that starts a share with recipients.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recipient_count: Option<usize>,
+    /// The group has several sites, and `copies_by_site` has only one.
+    #[serde(default)]
+    pub is_single_site: bool,
     /// The metadata that the share lacks, and a fork of its versions. Present only in the reply that starts the share.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
@@ -67,6 +70,29 @@ pub struct KeyHolders {
 impl KeyHolders {
     pub fn is_at_risk(&self) -> bool {
         self.reachable_member_count < self.required_member_count
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RiskReport {
+    pub files: Vec<AtRiskFile>,
+    #[serde(default)]
+    pub single_site_files: Vec<SingleSiteFile>,
+}
+
+/// A file that has its required copies, all of them in `site`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SingleSiteFile {
+    pub file_id: FileId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub site: String,
+}
+
+impl From<FileDurability> for SingleSiteFile {
+    fn from(FileDurability { file_id, name, size_bytes, copies, .. }: FileDurability) -> Self {
+        let site = copies.into_iter().find(|copy| copy.is_counted).map(|copy| copy.site).unwrap_or_default();
+        Self { file_id, name, size_bytes, site }
     }
 }
 

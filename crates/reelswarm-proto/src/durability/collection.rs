@@ -13,7 +13,10 @@ use reelswarm_log::MemberId;
 use super::contact::Contact;
 use super::round::{Decision, ReceiptRound};
 use super::search::Search;
-use super::{Claim, Context, DurabilityMessage, HolderStatus, Nonce, Output, Receipt, ReceiptScope};
+use super::trial::ReplicaTrial;
+use super::{
+    Claim, Context, DeviceReport, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
+};
 use crate::version::Appended;
 
 /// A repair asks for space in the reserves only after it has searched for this long. Such a pin is soon handed over.
@@ -73,6 +76,7 @@ pub(super) struct Collection {
     pub purpose: Purpose,
     pub contacts: BTreeMap<DeviceId, Contact>,
     pub search: Search,
+    pub trial: ReplicaTrial,
     /// The present round began before the `Share` existed, so its requests may have expired without a receipt.
     pub is_offer_round: bool,
     /// The receipts that are being collected may end this device's pin. A rebalancing first adds holders.
@@ -96,6 +100,7 @@ impl Collection {
             purpose,
             contacts: BTreeMap::new(),
             search: Search::default(),
+            trial: ReplicaTrial::default(),
             is_offer_round: false,
             is_releasing: purpose == Purpose::Release,
             round: ReceiptRound::new(Nonce(rng.random()), now),
@@ -158,6 +163,7 @@ impl Collection {
         nonce: Nonce,
         status: HolderStatus,
         receipt: Option<Receipt>,
+        report: Option<DeviceReport>,
         context: Context,
     ) {
         let Some(contact) = self.contacts.get_mut(&peer).filter(|_| nonce == self.round.nonce()) else { return };
@@ -179,6 +185,7 @@ impl Collection {
         {
             contact.reread_time = None;
         }
+        contact.report = report.or(contact.report);
         contact.record_reply(status, claim.is_some_and(|claim| claim.pin_id.is_some()), self.size_bytes, context.now);
         self.round.record_claim(peer, claim);
     }
@@ -233,6 +240,13 @@ impl Collection {
                 outputs.push(Output::Send(peer, request));
             }
         }
+    }
+
+    pub fn cancel_replica(&mut self, device_id: DeviceId, outputs: &mut Vec<Output>) {
+        self.contacts
+            .entry(device_id)
+            .and_modify(|contact| (contact.operation, contact.status) = (Operation::Query, None));
+        outputs.push(Output::Send(device_id, DurabilityMessage::Cancel { file_id: self.file_id }));
     }
 
     pub fn cancel_replicas(&self, outputs: &mut Vec<Output>) {

@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use reelswarm_crypto::DeviceId;
-
-use super::planner::Candidate;
-use super::{HolderStatus, Nonce, Operation, PinId, Receipt, Refusal, RequestOptions, VerificationLevel};
+use super::{DeviceReport, HolderStatus, Nonce, Operation, PinId, Receipt, Refusal, RequestOptions, VerificationLevel};
 
 /// Interval between repetitions of a request that is unanswered or in progress.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -20,6 +17,8 @@ const PROBE_VALIDITY: Duration = Duration::from_secs(5);
 /// A fetch that gains less than `MIN_PROGRESS_BYTES` in this time has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_PROGRESS_BYTES: u64 = 256 << 10;
+/// The least time over which the rate of a replica is measured. It reports its progress once a second, to two polls.
+pub(super) const RATE_WINDOW: Duration = Duration::from_millis(3900);
 /// The slowest disk for which a verification or a final sync is not taken for a stall.
 const MIN_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
 /// How long a release waits for its turn in a holder's queue of rereads.
@@ -38,11 +37,17 @@ pub(super) struct Contact {
     pub has_refused_takeover: bool,
     pub is_unreachable: bool,
     pub status: Option<HolderStatus>,
+    /// `None` for a device that runs an earlier release.
+    pub report: Option<DeviceReport>,
     pub needs_request: bool,
     pub last_request_time: Duration,
     pub last_reply_time: Duration,
     pub unanswered_since: Option<Duration>,
     pub completed_bytes: u64,
+    /// The bytes per second that a replica has fetched in the last complete `RATE_WINDOW`.
+    pub rate: Option<f64>,
+    /// The time and the fetched bytes at the start of the present window.
+    window_start: Option<(Duration, u64)>,
     /// How often the device was made a replica. One that is a candidate again has failed each time.
     pub selection_count: u32,
     /// The last receipt with a valid signature, which each poll of a transfer repeats.
@@ -67,11 +72,14 @@ impl Contact {
             has_refused_takeover: false,
             is_unreachable: false,
             status: None,
+            report: None,
             needs_request: true,
             last_request_time: now,
             last_reply_time: now,
             unanswered_since: None,
             completed_bytes: 0,
+            rate: None,
+            window_start: None,
             selection_count: 0,
             verified_receipt: None,
             reread_time: None,
@@ -98,15 +106,15 @@ impl Contact {
         )
     }
 
-    pub fn to_candidate(&self, device_id: DeviceId, now: Duration) -> Option<Candidate> {
-        let candidate = Candidate { failure_count: self.selection_count, ..Candidate::new(device_id) };
-        match self.status.filter(|_| !self.is_replica() && now <= self.last_reply_time + PROBE_VALIDITY)? {
-            HolderStatus::Available { free_bytes, has_copy, fetch_count } => {
-                Some(Candidate { free_bytes, has_copy, fetch_count, ..candidate })
-            }
-            HolderStatus::Cached => Some(Candidate { has_copy: true, free_bytes: u64::MAX, ..candidate }),
-            HolderStatus::Fetching { .. } => Some(Candidate { is_replicating: true, ..candidate }),
-            _ => None,
+    pub fn has_recent_reply(&self, now: Duration) -> bool {
+        now <= self.last_reply_time + PROBE_VALIDITY
+    }
+
+    /// Returns infinity for a replica whose rate is unknown or 0.
+    pub fn estimate_remaining_seconds(&self, size_bytes: u64) -> f64 {
+        match self.is_disk_bound(size_bytes) {
+            true => 0.0,
+            false => size_bytes.saturating_sub(self.completed_bytes).max(1) as f64 / self.rate.unwrap_or(0.0),
         }
     }
 
@@ -170,13 +178,18 @@ impl Contact {
         self.operation = operation;
         self.selection_count += 1;
         self.needs_request = true;
-        self.completed_bytes = 0;
+        (self.completed_bytes, self.rate, self.window_start) = (0, None, None);
         self.last_progress_time = now;
     }
 
     pub fn record_reply(&mut self, status: HolderStatus, has_pin_receipt: bool, size_bytes: u64, now: Duration) {
         if let HolderStatus::Fetching { completed_bytes } = status {
             let completed_bytes = completed_bytes.min(size_bytes);
+            let (start_time, start_bytes) = *self.window_start.get_or_insert((now, completed_bytes));
+            if now >= start_time + RATE_WINDOW {
+                self.rate = Some(completed_bytes.saturating_sub(start_bytes) as f64 / (now - start_time).as_secs_f64());
+                self.window_start = Some((now, completed_bytes));
+            }
             let threshold_bytes = (self.completed_bytes + MIN_PROGRESS_BYTES).min(size_bytes);
             if completed_bytes >= threshold_bytes && completed_bytes > self.completed_bytes {
                 (self.completed_bytes, self.last_progress_time) = (completed_bytes, now);

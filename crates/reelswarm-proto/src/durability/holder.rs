@@ -13,6 +13,7 @@ use super::{
     Claim, Context, Durability, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
     Refusal, RequestOptions, SpacePurpose, VerificationLevel, is_replicated,
 };
+use crate::version::Appended;
 
 /// Open requests of one peer. Further ones are refused as `Busy`.
 const MAX_REQUESTS_PER_PEER: usize = 256;
@@ -135,6 +136,12 @@ impl RequestTable {
         self.requests.get(&file_id).is_some_and(|requests| requests.values().any(|request| request.is_accepted))
     }
 
+    /// Whether `file_id` has accepted requests, and can do without each of those pins.
+    pub fn has_only_optional_requests(&self, file_id: FileId) -> bool {
+        let requests = self.requests.get(&file_id).into_iter().flat_map(BTreeMap::values);
+        requests.filter(|request| request.is_accepted).map(|request| request.options.is_rebalance).min() == Some(true)
+    }
+
     /// Returns the arrival of the oldest accepted request of a share that is being saved.
     pub fn find_oldest_save(&self) -> Option<Duration> {
         let requests = self.requests.values().flat_map(BTreeMap::values);
@@ -189,7 +196,10 @@ impl Durability {
 
     fn refuse_request(&mut self, file_id: FileId, peer: DeviceId, nonce: Nonce, refusal: Refusal) {
         let status = HolderStatus::Refused(refusal);
-        self.outputs.push(Output::Send(peer, DurabilityMessage::Reply { file_id, nonce, status, receipt: None }));
+        self.outputs.push(Output::Send(
+            peer,
+            DurabilityMessage::Reply { file_id, nonce, status, receipt: None, report: Appended(None) },
+        ));
     }
 
     pub(super) fn refuse_pin_requests(&mut self, file_id: FileId, refusal: Refusal) {
@@ -314,7 +324,8 @@ impl Durability {
                     unchanged.unwrap_or_else(|| Receipt::sign(context.signing_key, scope, claim))
                 });
                 self.requests.get_request(file_id, peer).last_receipt = receipt;
-                let reply = DurabilityMessage::Reply { file_id, nonce, status, receipt };
+                let report = Appended(Some(self.build_report(file_id, context)));
+                let reply = DurabilityMessage::Reply { file_id, nonce, status, receipt, report };
                 self.outputs.push(if claim.is_some() {
                     Output::SendAfterWrite(peer, reply)
                 } else {

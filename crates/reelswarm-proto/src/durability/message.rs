@@ -7,6 +7,7 @@ use reelswarm_log::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::records::encode_value;
+use crate::swarm::{RateLevel, ZoneId};
 use crate::version::Appended;
 
 const RECEIPT_CONTEXT: &str = "reelswarm v1 receipt";
@@ -35,6 +36,8 @@ pub enum DurabilityMessage {
         nonce: Nonce,
         status: HolderStatus,
         receipt: Option<Receipt>,
+        #[serde(skip_serializing_if = "Appended::is_absent")]
+        report: Appended<DeviceReport>,
     },
     /// Withdraws the sender's request. It never releases a pin.
     Cancel {
@@ -148,6 +151,45 @@ pub enum HolderStatus {
     Refused(Refusal),
     /// The sender has the complete copy, and would accept a `Store`.
     Cached,
+}
+
+/// What a transfer of one file to the sender would cost. Like [`HolderStatus`], it only guides placement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceReport {
+    pub link: LinkReport,
+    pub usage: StoreUsage,
+    /// The sender has the ciphertext or an output.
+    pub has_every_piece: bool,
+    /// It is replacing lost pins, so moves should leave its link alone.
+    pub is_repairing: bool,
+    /// The other files that it fetches for its user. Their pieces take precedence over those of a replica.
+    pub user_fetch_count: u32,
+    /// The other files that it seals, or fetches for a pin that the file needs.
+    pub urgent_transfer_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub zone: ZoneId,
+    /// The rate that the swarm has learned. The lowest level means that it has learned none.
+    pub rate: RateLevel,
+    /// The configured limits. The highest level means that there is none.
+    pub lan_limit: RateLevel,
+    pub wan_limit: RateLevel,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreUsage {
+    /// Includes the replicas that are being fetched.
+    pub pinned_bytes: u64,
+    /// The total size of the pins that the device accepts.
+    pub capacity_bytes: u64,
+}
+
+impl StoreUsage {
+    pub(super) fn get_utilization(self) -> f64 {
+        self.pinned_bytes as f64 / self.capacity_bytes.max(1) as f64
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ mod availability;
 mod collection;
 mod contact;
 mod copies;
+mod cost;
 mod declined;
 mod detector;
 mod forgotten_pins;
@@ -38,12 +39,14 @@ mod retention_queue;
 mod risk;
 mod round;
 mod search;
+mod selection;
 mod share_status;
 mod shares;
 mod spare_capacity;
 mod standby;
 mod status;
 mod timers;
+mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -63,8 +66,8 @@ pub use self::detector::compute_normally_on_delay;
 use self::holder::RequestTable;
 pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{
-    Claim, DevicePrefix, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope, Refusal,
-    RequestOptions, Silence, VerificationLevel,
+    Claim, DevicePrefix, DeviceReport, DurabilityMessage, HolderStatus, LinkReport, Nonce, Operation, PinId, Receipt,
+    ReceiptScope, Refusal, RequestOptions, Silence, StoreUsage, VerificationLevel,
 };
 use self::persistence::MIN_CHECKPOINT_INTERVAL;
 use self::planner::Location;
@@ -105,6 +108,7 @@ pub(crate) struct Context<'a> {
     pub log: &'a Log,
     pub synchronizer: &'a Synchronizer,
     pub planner: &'a PlacementPlanner,
+    pub link: LinkReport,
     /// Whether this process has completed a reconciliation.
     pub has_reconciled: bool,
     /// Why this device must not issue receipts at present.
@@ -199,6 +203,8 @@ pub(crate) struct Durability {
     /// Files that have a collection.
     collecting_files: BTreeSet<FileId>,
     queue: RepairQueue,
+    /// When a repair of a lost pin last had a running replica.
+    last_repair_time: Option<Duration>,
     pub retention_queue: RetentionQueue,
     marked_files: BTreeSet<FileId>,
     timers: TimerSet<FileId>,
@@ -262,6 +268,7 @@ impl Durability {
             plans: BTreeMap::new(),
             collecting_files: BTreeSet::new(),
             queue: RepairQueue::default(),
+            last_repair_time: None,
             retention_queue: RetentionQueue::default(),
             reachability: ReachabilityTable::default(),
             refusals: RefusalHistory::default(),
@@ -351,9 +358,9 @@ impl Durability {
                 let options = options.0.unwrap_or_default();
                 self.handle_request(file_id, peer, nonce, size_bytes, (operation, options), context.now);
             }
-            DurabilityMessage::Reply { file_id, nonce, status, receipt } => {
+            DurabilityMessage::Reply { file_id, nonce, status, receipt, report } => {
                 if let Some(collection) = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_mut()) {
-                    collection.handle_reply(peer, nonce, status, receipt, context);
+                    collection.handle_reply(peer, nonce, status, receipt, report.0, context);
                     self.mark_file(file_id);
                 }
             }

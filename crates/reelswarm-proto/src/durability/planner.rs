@@ -3,14 +3,19 @@
 //! One set of holders is better than another if, in this order, it is on more machines, spans two members so that no
 //! removal takes every copy, has more storage devices, or covers more sites.
 //!
-//! Invariant: a holder gives way to a candidate only if that makes the set strictly better. Load and free space choose
-//! only among candidates, so pins cannot move back and forth.
+//! A file that is at risk takes the cheapest transfer to another machine and member instead, and moves later.
+//!
+//! Invariant: a holder gives way to a candidate only if that makes the set strictly better. Costs and free space choose
+//! only among candidates, so pins cannot move back and forth. Earlier releases have the same order of sets.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{Log, MachineId, MemberId};
+
+use super::StoreUsage;
+use super::cost::{LinkRank, TransferCost};
 
 /// The pins of a file, where there is room, unless storage devices of two members have it. The death of a laptop is
 /// noticed only after days, and it may be asleep when the other holder dies.
@@ -25,6 +30,7 @@ pub(super) struct Location {
     /// `None` until the device has published its `DeviceInfo`.
     site_index: Option<usize>,
     is_storage: bool,
+    accepts_connections: bool,
 }
 
 /// What a device adds to a set of other holders. Higher is better.
@@ -36,6 +42,42 @@ pub(super) struct LocationRank {
     adds_site: bool,
 }
 
+impl LocationRank {
+    /// Returns the part of the rank that no cost outweighs.
+    pub fn get_diversity(self) -> (bool, bool) {
+        (self.adds_machine, self.adds_second_member)
+    }
+}
+
+/// What decides between two candidates that are equally diverse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Priority {
+    /// The file is not saved, or has one copy left, so the cheapest transfer wins.
+    Speed,
+    /// The file can wait, so the holder from which it need not move again wins.
+    #[default]
+    Location,
+}
+
+/// How much a file prefers a device, apart from ties. Higher is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Preference {
+    diversity: (bool, bool),
+    urgent_cost: Option<Reverse<TransferCost>>,
+    location: LocationRank,
+    cost: Reverse<TransferCost>,
+}
+
+impl Preference {
+    pub fn new(priority: Priority, location: LocationRank, cost: TransferCost) -> Self {
+        let urgent_cost = (priority == Priority::Speed).then_some(Reverse(cost));
+        // A transfer that can wait must not cross a site link only to avoid a load.
+        let cost =
+            TransferCost { needs_transfer: cost.needs_transfer, is_remote: cost.is_remote, ..Default::default() };
+        Self { diversity: location.get_diversity(), urgent_cost, location, cost: Reverse(cost) }
+    }
+}
+
 /// A device that would accept a pin.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
@@ -44,14 +86,34 @@ pub(super) struct Candidate {
     pub failure_count: u32,
     /// It is fetching for another requester. Joining that replica keeps concurrent repairs from creating a surplus.
     pub is_replicating: bool,
+    /// It has refused the pin only because of its other transfers.
+    pub is_busy: bool,
+    pub cost: TransferCost,
+    pub link_rank: LinkRank,
     pub has_copy: bool,
     pub fetch_count: u32,
     pub free_bytes: u64,
+    /// `None` if the device runs an earlier release.
+    pub usage: Option<StoreUsage>,
 }
 
 impl Candidate {
     pub fn new(device_id: DeviceId) -> Self {
-        Self { device_id, failure_count: 0, is_replicating: false, has_copy: false, fetch_count: 0, free_bytes: 0 }
+        let (failure_count, is_replicating, is_busy, cost, link_rank, has_copy, fetch_count, free_bytes) =
+            Default::default();
+        let usage = Some(StoreUsage::default());
+        Self {
+            device_id,
+            failure_count,
+            is_replicating,
+            is_busy,
+            cost,
+            link_rank,
+            has_copy,
+            fetch_count,
+            free_bytes,
+            usage,
+        }
     }
 }
 
@@ -59,6 +121,7 @@ impl Candidate {
 #[derive(Clone, Copy)]
 pub(super) struct Placement<'a> {
     pub file_id: FileId,
+    pub priority: Priority,
     pub copy_count: usize,
     /// The devices that have a pin, or are fetching for one.
     pub holders: &'a [DeviceId],
@@ -73,6 +136,7 @@ pub(crate) struct PlacementPlanner {
     /// Sorted by device.
     locations: Vec<(DeviceId, Location)>,
     is_single_machine: bool,
+    has_several_sites: bool,
 }
 
 /// A pseudorandom order of devices for each file, the same on every device (rendezvous hashing).
@@ -96,6 +160,7 @@ impl PlacementPlanner {
                 member_id: log.get_member_id(device_id),
                 site_index: info.map(|info| *site_indices.entry(info.site.as_str()).or_insert(site_count)),
                 is_storage: info.is_some_and(|info| info.is_storage),
+                accepts_connections: info.is_some_and(|info| !info.addresses.is_empty()),
             };
             (device_id, location)
         };
@@ -106,7 +171,8 @@ impl PlacementPlanner {
         locations.sort_by_key(|&(device_id, _)| device_id);
         let machine_ids: Vec<_> = locations.iter().filter_map(|(_, location)| location.machine_id).collect();
         let is_single_machine = machine_ids.len() > 1 && machine_ids.iter().all(|id| *id == machine_ids[0]);
-        Self { locations, is_single_machine }
+        let site_indices = BTreeSet::from_iter(locations.iter().filter_map(|(_, location)| location.site_index));
+        Self { has_several_sites: site_indices.len() > 1, locations, is_single_machine }
     }
 
     /// Whether the whole group runs on one machine. Each device then counts as a machine.
@@ -116,6 +182,19 @@ impl PlacementPlanner {
 
     pub(super) fn is_storage(&self, device_id: DeviceId) -> bool {
         self.get_location(device_id).is_storage
+    }
+
+    pub(super) fn accepts_connections(&self, device_id: DeviceId) -> bool {
+        self.get_location(device_id).accepts_connections
+    }
+
+    pub(super) fn has_same_site(&self, first_id: DeviceId, second_id: DeviceId) -> bool {
+        self.get_location(first_id).site_index == self.get_location(second_id).site_index
+    }
+
+    /// Whether the group has several sites, and the loss of one would take every one of `holders`.
+    pub(super) fn is_in_one_site(&self, holders: &[DeviceId]) -> bool {
+        self.has_several_sites && holders.iter().all(|&device_id| self.has_same_site(device_id, holders[0]))
     }
 
     pub(super) fn device_count(&self) -> usize {
@@ -128,11 +207,27 @@ impl PlacementPlanner {
         let desired = self.compute_desired_holders(placement);
         let copy_count = self.compute_target_count(placement.copy_count, &desired);
         if copy_count == placement.copy_count {
-            return desired;
+            let site_holder = self.select_site_holder(&desired, placement);
+            return desired.into_iter().chain(site_holder).collect();
         }
         let new_holders = desired.into_iter().filter(|device_id| !placement.holders.contains(device_id));
         let holders = &Vec::from_iter(placement.holders.iter().copied().chain(new_holders));
         self.compute_desired_holders(Placement { copy_count, holders, movable_holders: &[], ..placement })
+    }
+
+    /// Returns the device that keeps a further pin in a second site, if all of `desired` are in one.
+    fn select_site_holder(&self, desired: &[DeviceId], placement: Placement) -> Option<DeviceId> {
+        if desired.len() < placement.copy_count || !self.is_in_one_site(desired) {
+            return None;
+        }
+        let holders = placement.holders.iter().map(|&id| Candidate { is_replicating: true, ..Candidate::new(id) });
+        // An earlier release would end that pin as a surplus, and be asked again.
+        let candidates = placement.candidates.iter().copied().filter(|candidate| candidate.usage.is_some());
+        let ranked = holders.chain(candidates).map(|other| (self.rank_location(other.device_id, desired), other));
+        let eligible = ranked.filter(|(rank, _)| rank.adds_machine && rank.adds_site);
+        let best =
+            eligible.max_by_key(|(rank, other)| rank_device(placement.file_id, Priority::Location, *rank, other));
+        best.map(|(_, candidate)| candidate.device_id)
     }
 
     /// Returns the number of pins that the group keeps, where there is room, of a file that has `holders`.
@@ -144,18 +239,20 @@ impl PlacementPlanner {
         if has_two_storage_members { required_count } else { required_count.max(SPARE_COPY_COUNT) }
     }
 
-    /// Whether `holders` would be a better set with `candidate_id` instead of one of them.
-    pub(super) fn outranks_holder(&self, candidate_id: DeviceId, holders: &[DeviceId]) -> bool {
-        (0..holders.len()).any(|index| {
-            let others = [&holders[..index], &holders[index + 1..]].concat();
-            self.rank_location(candidate_id, &others) > self.rank_location(holders[index], &others)
-        })
+    /// Whether `holders` would be a better set with `candidate_id` instead of one of them, or gain a second site.
+    pub(super) fn improves_holders(&self, candidate_id: DeviceId, holders: &[DeviceId]) -> bool {
+        let rank = self.rank_location(candidate_id, holders);
+        (rank.adds_machine && rank.adds_site && self.is_in_one_site(holders))
+            || (0..holders.len()).any(|index| {
+                let others = [&holders[..index], &holders[index + 1..]].concat();
+                self.rank_location(candidate_id, &others) > self.rank_location(holders[index], &others)
+            })
     }
 
     /// Returns the devices that should pin the file: at most `copy_count`, on different machines. The caller adds those
     /// that are not holders, and only then releases the holders that are not among them.
     pub(super) fn compute_desired_holders(&self, placement: Placement) -> Vec<DeviceId> {
-        let Placement { file_id, copy_count, holders, movable_holders, candidates } = placement;
+        let Placement { file_id, priority, copy_count, holders, movable_holders, candidates } = placement;
         let mut desired = holders.to_vec();
         // A holder that is dropped early may be the best complement of the final ones, and it needs no transfer.
         let former_holders = holders.iter().map(|&id| Candidate { is_replicating: true, ..Candidate::new(id) });
@@ -167,7 +264,8 @@ impl PlacementPlanner {
                 let unused = candidates.iter().filter(|candidate| !desired.contains(&candidate.device_id));
                 let ranked = unused.map(|candidate| (self.rank_location(candidate.device_id, others), candidate));
                 let eligible = ranked.filter(|&(rank, _)| rank.adds_machine && Some(rank) > min_rank);
-                let (_, best) = eligible.max_by_key(|&(rank, candidate)| rank_device(file_id, rank, candidate))?;
+                let (_, best) =
+                    eligible.max_by_key(|&(rank, candidate)| rank_device(file_id, priority, rank, candidate))?;
                 Some([others, &[best.device_id]].concat())
             };
             let improved = if desired.len() > copy_count.min(machine_count) {
@@ -194,7 +292,7 @@ impl PlacementPlanner {
         let list_others = |device_id| holders.iter().copied().filter(|&other_id| other_id != device_id).collect();
         let mut pairs: Vec<(_, Vec<_>)> = holders.iter().map(|&id| (id, list_others(id))).collect();
         pairs.sort_by_cached_key(|(id, others)| {
-            rank_device(file_id, self.rank_location(*id, others), &Candidate::new(*id))
+            rank_device(file_id, Priority::Location, self.rank_location(*id, others), &Candidate::new(*id))
         });
         pairs
     }
@@ -243,11 +341,19 @@ impl PlacementPlanner {
 }
 
 /// The only ranking of devices. Higher is better.
-fn rank_device(file_id: FileId, location_rank: LocationRank, candidate: &Candidate) -> impl Ord + use<> {
-    let &Candidate { device_id, failure_count, is_replicating, has_copy, fetch_count, free_bytes } = candidate;
-    // A device that is receiving the file beside another one, such as a crowd's, completes it later than an idle device.
-    let load_rank = (fetch_count <= u32::from(has_copy), has_copy, Reverse(fetch_count), free_bytes.checked_ilog2());
-    (Reverse(failure_count), is_replicating, location_rank, load_rank, compute_affinity(file_id, device_id))
+fn rank_device(file_id: FileId, priority: Priority, location: LocationRank, candidate: &Candidate) -> impl Ord + use<> {
+    let &Candidate { device_id, failure_count, is_replicating, is_busy, cost, has_copy, fetch_count, .. } = candidate;
+    // The bits of a float that is not negative have its order.
+    let utilization = candidate.usage.filter(|_| location.is_storage).map(|usage| usage.get_utilization().to_bits());
+    let load_rank = (
+        !is_busy,
+        has_copy,
+        Reverse((cost, utilization.unwrap_or(u64::MAX))),
+        candidate.link_rank,
+        Reverse(fetch_count),
+    );
+    let (preference, space_rank) = (Preference::new(priority, location, cost), candidate.free_bytes.checked_ilog2());
+    (Reverse(failure_count), is_replicating, preference, load_rank, space_rank, compute_affinity(file_id, device_id))
 }
 
 #[cfg(test)]
@@ -283,6 +389,7 @@ mod tests {
                     member_id: Some(MemberId::from_founder(device_ids[rng.random_range(0..3)])),
                     site_index: Some(rng.random_range(0..3)),
                     is_storage: rng.random_bool(0.3),
+                    accepts_connections: true,
                 };
                 (device_id, location)
             };
@@ -293,7 +400,9 @@ mod tests {
                 let others = device_ids.iter().filter(|device_id| !holders.contains(device_id));
                 let candidates =
                     &Vec::from_iter(others.map(|&id| Candidate { fetch_count: rng.random(), ..Candidate::new(id) }));
-                let placement = Placement { file_id, copy_count, holders, movable_holders: holders, candidates };
+                let priority = Priority::Location;
+                let placement =
+                    Placement { file_id, priority, copy_count, holders, movable_holders: holders, candidates };
                 planner.compute_desired_holders(placement)
             };
             let desired = plan_holders(&holders);

@@ -8,6 +8,7 @@ use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
 use super::collection::{Collection, Purpose};
 use super::contact::Contact;
+use super::planner::Priority;
 use super::queue::QueuePosition;
 use super::reachability::PING_TIMEOUT;
 use super::release::SuccessorSearch;
@@ -42,7 +43,12 @@ const MAX_SPARE_DELAY: Duration = Duration::from_mins(5);
 /// surplus. Most partitions end sooner, and the file is protected again before a failure that follows a day later.
 const RETURN_DELAY_DIVISOR: u32 = 6;
 /// Another holder makes a move to a storage device after this fraction of the absence delay, 6 hours by default.
+/// A move waits for a busy storage device for as long.
 const MOVER_TIMEOUT_DIVISOR: u32 = 12;
+/// A repair with a running replica is evaluated more often than this.
+const REPAIR_TICK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A rebalancing that only had to wait is repeated after this fraction of the time for which it has been waiting.
+const POSTPONEMENT_DIVISOR: u32 = 4;
 /// A message that precedes an attempt to place a spare pin by at most this much confirms its sender.
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
 
@@ -70,6 +76,8 @@ struct Backoff {
     first_end_time: Duration,
     last_end_time: Duration,
     retry_time: Duration,
+    /// The last attempt has found a holder, and had to wait for it.
+    is_postponed: bool,
 }
 
 impl Plan {
@@ -97,8 +105,11 @@ impl Plan {
     /// Returns the time from which `step`, which has been necessary since `start_time`, may run.
     fn get_due_time(&self, step: Step, start_time: Duration) -> Duration {
         match self.get_backoff(step.purpose).filter(|_| step.purpose == Purpose::Rebalance) {
-            Some(Backoff { attempt_count, last_end_time, .. }) => {
-                let delay = step.delay * (1 << attempt_count.min(MAX_REBALANCE_BACKOFF_EXPONENT));
+            Some(Backoff { attempt_count, first_end_time, last_end_time, is_postponed, .. }) => {
+                let delay = match is_postponed {
+                    true => (last_end_time - first_end_time) / POSTPONEMENT_DIVISOR,
+                    false => step.delay * (1 << attempt_count.min(MAX_REBALANCE_BACKOFF_EXPONENT)),
+                };
                 let max_delay = if step.role == Role::Surplus { MAX_SURPLUS_DELAY } else { MAX_REBALANCE_DELAY };
                 last_end_time.max(start_time) + delay.min(max_delay)
             }
@@ -134,6 +145,11 @@ impl Durability {
             }
         }
         backlog
+    }
+
+    /// Whether this device is replacing lost pins, which has precedence over every move from or to it.
+    pub(super) fn is_repairing(&self, now: Duration) -> bool {
+        self.last_repair_time.is_some_and(|time| now < time + REPAIR_TICK_TIMEOUT)
     }
 
     /// Whether a repair is replacing the pin of `device_id`, which does not answer.
@@ -210,7 +226,7 @@ impl Durability {
             reachable_holders: &reachable_holders,
             candidates: &Vec::from_iter(self.representatives.iter().map(|&(device_id, _)| device_id)),
             spare_delay: self.get_spare_delay(),
-            mover_timeout: self.settings.absence_delay / MOVER_TIMEOUT_DIVISOR,
+            mover_timeout: self.get_mover_timeout(),
         };
         other_holders.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
         let step = derive_step(&facts, context.planner);
@@ -272,6 +288,10 @@ impl Durability {
         }
     }
 
+    fn get_mover_timeout(&self) -> Duration {
+        self.settings.absence_delay / MOVER_TIMEOUT_DIVISOR
+    }
+
     fn get_spare_delay(&self) -> Duration {
         self.settings.absence_delay.min(MAX_SPARE_DELAY)
     }
@@ -322,10 +342,15 @@ impl Durability {
             let mut collection =
                 Collection::new(file_id, size_bytes, step.copy_count, step.purpose, &mut self.rng, context.now);
             collection.search.accepts_spare = shortage_age >= Some(self.get_spare_delay());
+            collection.search.awaits_storage = step.purpose == Purpose::Rebalance
+                && backoff.is_none_or(|backoff| context.now < backoff.first_end_time + self.get_mover_timeout());
             // The listed holders of a rescued file have not confirmed their copies, so its repair is no precaution.
             let is_rescued = self.copies.get_copy(file_id).is_some_and(|copy| copy.rescue_time.is_some());
             collection.search.is_optional = step.purpose == Purpose::Rebalance
                 || (step.copy_count > get_required_copy_count(&file.description) && !is_rescued);
+            if step.purpose == Purpose::Save || (step.risk == Risk::SingleCopy && !collection.search.is_optional) {
+                collection.search.priority = Priority::Speed;
+            }
             collection.search.is_background = match step.purpose {
                 Purpose::Save => false,
                 Purpose::Release => !self.is_draining && !self.declined_files.is_declined(file_id),
@@ -381,11 +406,18 @@ impl Durability {
                 Purpose::Save | Purpose::Rebalance => MAX_BACKOFF_INTERVAL,
             };
             self.refusals.record_answers(collection, now);
+            let is_postponed = collection.search.is_postponed;
             self.end_collection(file_id, plan);
-            plan.backoff = Some(self.extend_backoff(purpose, plan.get_backoff(purpose), max_delay, now));
+            let backoff = self.extend_backoff(purpose, plan.get_backoff(purpose), max_delay, now);
+            plan.backoff = Some(Backoff { is_postponed, ..backoff });
             self.mark_file(file_id);
         } else {
-            self.queue.set_transferring(file_id, collection.has_replicas());
+            let mut holders = self.list_present_pinners(file_id, context);
+            holders.retain(|&device_id| !self.reachability.is_unreachable(device_id));
+            self.queue.set_activity(file_id, collection.describe_activity(&holders, context));
+            if purpose == Purpose::Repair && !is_optional && collection.has_replicas() {
+                self.last_repair_time = Some(now);
+            }
             collection.send_requests(&mut self.outputs, now);
             let get_tick_interval = |contact: &Contact| match contact.get_steady_poll_time() {
                 Some(poll_time) => Some(poll_time.saturating_sub(now).max(COLLECTION_TICK_INTERVAL / 10)),
@@ -409,7 +441,7 @@ impl Durability {
             previous.map_or((1, now), |backoff| (backoff.attempt_count.saturating_add(1), backoff.first_end_time));
         let delay = ((now - first_end_time).saturating_sub(BACKOFF_START_AGE) / 2).clamp(RETRY_DELAY, max_delay);
         let retry_time = now + self.rng.random_range(delay / 2..delay * 3 / 2);
-        Backoff { purpose, attempt_count, first_end_time, last_end_time: now, retry_time }
+        Backoff { purpose, attempt_count, first_end_time, last_end_time: now, retry_time, is_postponed: false }
     }
 
     pub(super) fn meet_demand(&mut self, collection: &mut Collection, demand: &Demand, context: Context) {

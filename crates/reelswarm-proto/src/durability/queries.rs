@@ -112,15 +112,23 @@ impl Durability {
             name: file.description.name,
             pinned_copy_count: counted_ids.len(),
             is_single_machine: context.planner.is_single_machine(),
+            is_single_site: !counted_ids.is_empty() && context.planner.is_in_one_site(&counted_ids),
             copies,
         }
     }
 
-    /// Returns those of `file_ids` that are live and have too few pins.
-    pub fn list_files_at_risk(&self, file_ids: &[FileId], context: Context) -> Vec<FileDurability> {
-        let files = file_ids.iter().filter_map(|&file_id| context.log.get_file(file_id)).filter(|file| {
-            file.state == FileState::Live
-                && self.list_counted_pinners(file.file_id, context).len() < get_required_copy_count(&file.description)
+    /// Returns those of `file_ids` that are live and have too few pins, or with `includes_single_site` too few sites.
+    pub fn list_files_at_risk(
+        &self,
+        file_ids: &[FileId],
+        includes_single_site: bool,
+        context: Context,
+    ) -> Vec<FileDurability> {
+        let files = file_ids.iter().filter_map(|&file_id| context.log.get_file(file_id));
+        let files = files.filter(|file| file.state == FileState::Live).filter(|file| {
+            let counted_ids = self.list_counted_pinners(file.file_id, context);
+            counted_ids.len() < get_required_copy_count(&file.description)
+                || (includes_single_site && context.planner.is_in_one_site(&counted_ids))
         });
         files.map(|file| self.describe_file(file, context)).collect()
     }

@@ -20,9 +20,18 @@ pub(super) struct QueuePosition {
     pub size_bytes: u64,
 }
 
+/// What the work in a slot is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Activity {
+    Searching,
+    Uploading,
+    /// Its replicas have the data, or a nearer source than this device.
+    Delegating,
+}
+
 struct Slot {
     risk: Risk,
-    is_transferring: bool,
+    activity: Activity,
 }
 
 #[derive(Default)]
@@ -33,6 +42,8 @@ pub(super) struct RepairQueue {
 }
 
 const MAX_SLOT_COUNT: usize = 8;
+/// Repairs and handovers that do not use this device's link leave their slots to other files, up to this number.
+const MAX_DELEGATED_COUNT: usize = 56;
 
 /// Bounds the traffic that one lost device causes. The transfers of higher risks count toward each bound.
 fn get_slot_count(risk: Risk) -> usize {
@@ -65,26 +76,28 @@ impl RepairQueue {
 
     /// Gives a slot to the first waiting file for which one is free.
     pub fn admit_file(&mut self) -> Option<FileId> {
+        let is_delegated = |slot: &&Slot| slot.activity == Activity::Delegating && slot.risk <= Risk::Handover;
         let has_free_slot = |risk: Risk| {
             let slots = self.slots.values();
-            slots.filter(|slot| slot.risk == risk || (slot.risk < risk && slot.is_transferring)).count()
-                < get_slot_count(risk)
+            let slots =
+                slots.filter(|slot| slot.risk == risk || (slot.risk < risk && slot.activity != Activity::Searching));
+            slots.clone().count() - slots.filter(is_delegated).count().min(MAX_DELEGATED_COUNT) < get_slot_count(risk)
         };
         let mut first_files = self.waiting_files.values().filter_map(BTreeSet::first);
         let &(QueuePosition { risk, .. }, file_id) = first_files.find(|(position, _)| has_free_slot(position.risk))?;
         self.remove_file(file_id);
-        self.slots.insert(file_id, Slot { risk, is_transferring: false });
+        self.slots.insert(file_id, Slot { risk, activity: Activity::Searching });
         Some(file_id)
     }
 
     /// As [`Self::admit_file`], but all work shares the slots that the transfers of `higher` leave, and at least one.
     pub fn admit_file_below(&mut self, higher: &Self) -> Option<FileId> {
-        let transfer_count = higher.slots.values().filter(|slot| slot.is_transferring).count();
+        let transfer_count = higher.slots.values().filter(|slot| slot.activity == Activity::Uploading).count();
         (self.slots.is_empty() || self.slots.len() + transfer_count < MAX_SLOT_COUNT).then(|| self.admit_file())?
     }
 
-    pub fn set_transferring(&mut self, file_id: FileId, is_transferring: bool) {
-        self.slots.entry(file_id).and_modify(|slot| slot.is_transferring = is_transferring);
+    pub fn set_activity(&mut self, file_id: FileId, activity: Activity) {
+        self.slots.entry(file_id).and_modify(|slot| slot.activity = activity);
     }
 
     /// Whether any file waits for the slot of `file_id`.
@@ -133,10 +146,18 @@ mod tests {
         for (transfer_count, expected_count) in [(0, 8), (3, 5), (8, 1)] {
             let (mut higher, mut lower) = (RepairQueue::default(), RepairQueue::default());
             (0..transfer_count).for_each(|number| enqueue_file(&mut higher, number, Risk::SingleCopy, 0, 1));
-            admit_files(&mut higher).into_iter().for_each(|file_id| higher.set_transferring(file_id, true));
+            admit_files(&mut higher).into_iter().for_each(|file_id| higher.set_activity(file_id, Activity::Uploading));
             (10..30).for_each(|number| enqueue_file(&mut lower, number, Risk::SingleCopy, 0, 1));
             assert_eq!(std::iter::from_fn(|| lower.admit_file_below(&higher)).count(), expected_count);
         }
+    }
+
+    #[test]
+    fn repairs_that_need_no_upload_leave_their_slots_up_to_a_bound() {
+        let mut queue = RepairQueue::default();
+        (0..100).for_each(|number| enqueue_file(&mut queue, number, Risk::SingleCopy, 0, 1));
+        let delegate_file = || queue.admit_file().inspect(|&file_id| queue.set_activity(file_id, Activity::Delegating));
+        assert_eq!(std::iter::from_fn(delegate_file).count(), MAX_SLOT_COUNT + MAX_DELEGATED_COUNT);
     }
 
     #[test]
@@ -145,10 +166,10 @@ mod tests {
         (0..20).for_each(|number| enqueue_file(&mut queue, number, Risk::SingleCopy, 0, 1));
         let repair_ids = admit_files(&mut queue);
         assert_eq!(repair_ids.len(), 8);
-        repair_ids.iter().for_each(|&file_id| queue.set_transferring(file_id, true));
+        repair_ids.iter().for_each(|&file_id| queue.set_activity(file_id, Activity::Uploading));
         enqueue_file(&mut queue, 20, Risk::None, 0, 1);
         assert_eq!(admit_files(&mut queue), []);
-        repair_ids.iter().for_each(|&file_id| queue.set_transferring(file_id, false));
+        repair_ids.iter().for_each(|&file_id| queue.set_activity(file_id, Activity::Searching));
         assert_eq!(admit_files(&mut queue), [build_file_id(20)]);
     }
 }

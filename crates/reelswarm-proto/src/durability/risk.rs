@@ -8,7 +8,7 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 
 use super::collection::Purpose;
-use super::planner::{Candidate, Placement, PlacementPlanner, compute_affinity, count_predecessors};
+use super::planner::{Candidate, Placement, PlacementPlanner, Priority, compute_affinity, count_predecessors};
 use super::search::SEARCH_TIMEOUT;
 
 /// Lets the two holdings entries of a handover arrive in either order.
@@ -28,7 +28,7 @@ pub(super) enum Risk {
     MissingCopy,
     /// This device has to give up its pin.
     Handover,
-    /// Fewer than two members have a pin on a storage device.
+    /// Fewer than two members have a pin on a storage device, or all pins are in one site.
     WeakHolders,
     /// Its release moves no data, so it does not wait behind the moves.
     SurplusPin,
@@ -66,7 +66,7 @@ pub(super) enum Role {
     Backup,
     /// It adds a better holder, and then ends its own pin.
     Mover,
-    /// It adds a storage device if the mover has not, and keeps its own pin.
+    /// It adds a storage device or a second site if another holder has not, and keeps its own pin.
     BackupMover,
     /// It only ends its own pin.
     Surplus,
@@ -133,7 +133,8 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
     }
     let candidates = Vec::from_iter(facts.candidates.iter().copied().filter(|id| !holders.contains(id)));
     let desired = list_target_holders(file_id, required_count, &holders, &candidates, planner);
-    let risk = if target_count > required_count && pin_count <= target_count { Risk::WeakHolders } else { Risk::None };
+    let is_weak = target_count > required_count || planner.is_in_one_site(&holders);
+    let risk = if is_weak && pin_count <= target_count { Risk::WeakHolders } else { Risk::None };
     let step = Step { delay: MOVE_DELAY, ..Step::new(Purpose::Rebalance, risk, required_count) };
     if is_pin_surplus(file_id, device_id, required_count, facts.is_complete, other_holders, planner) {
         // Another holder may have made the move to the storage devices.
@@ -145,20 +146,25 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
             ..step
         });
     }
+    // The sharer comes last, because it adds no pin while its share is pending.
+    let get_precedence = |id| (!desired.contains(&id), id != file_id.device(), compute_affinity(file_id, id));
+    let has_predecessor = reachable_holders.iter().any(|&id| get_precedence(id) > get_precedence(device_id));
     if facts.is_complete && !desired.contains(&device_id) {
-        return Some(Step { role: Role::Mover, ..step });
+        // The first mover adds every desired holder. Holders ping each other only while the file lacks a pin.
+        return Some(Step { role: if lacks_pins && has_predecessor { Role::Backup } else { Role::Mover }, ..step });
     }
     // The holder that is to move may be asleep, or dead and not yet absent.
     if !lacks_pins && facts.is_complete && desired.iter().any(|&id| planner.is_storage(id) && !holders.contains(&id)) {
         return Some(Step { delay: facts.mover_timeout, role: Role::BackupMover, ..step });
     }
+    if !lacks_pins && facts.is_complete && planner.is_in_one_site(&holders) && desired.len() > holders.len() {
+        let backup_step = Step { delay: facts.mover_timeout, role: Role::BackupMover, ..step };
+        return Some(if has_predecessor { backup_step } else { step });
+    }
     if !lacks_pins || planner.device_count() <= holders.len() {
         return None;
     }
-    let has_better_candidate = candidates.iter().any(|&candidate_id| planner.outranks_holder(candidate_id, &holders));
-    // The sharer comes last, because it adds no spare pin while its share is pending.
-    let get_precedence = |id| (!desired.contains(&id), id != file_id.device(), compute_affinity(file_id, id));
-    let has_predecessor = reachable_holders.iter().any(|&id| get_precedence(id) > get_precedence(device_id));
+    let has_better_candidate = candidates.iter().any(|&candidate_id| planner.improves_holders(candidate_id, &holders));
     Some(Step {
         delay: if has_better_candidate { MOVE_DELAY } else { facts.spare_delay },
         role: if has_predecessor { Role::Backup } else { Role::Keeper },
@@ -191,5 +197,13 @@ fn list_target_holders(
     planner: &PlacementPlanner,
 ) -> Vec<DeviceId> {
     let candidates = &Vec::from_iter(candidate_ids.iter().copied().map(Candidate::new));
-    planner.compute_target_holders(Placement { file_id, copy_count, holders, movable_holders: holders, candidates })
+    let priority = Priority::Location;
+    planner.compute_target_holders(Placement {
+        file_id,
+        priority,
+        copy_count,
+        holders,
+        movable_holders: holders,
+        candidates,
+    })
 }

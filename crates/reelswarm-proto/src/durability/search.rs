@@ -10,18 +10,26 @@ use reelswarm_crypto::DeviceId;
 
 use super::collection::{Collection, Purpose};
 use super::contact::Contact;
-use super::planner::{Placement, compute_affinity};
-use super::{Context, DurabilityMessage, Operation, Output};
+use super::cost::CostModel;
+use super::planner::{Priority, compute_affinity};
+use super::{Context, Operation, Output};
 use crate::sync::Presence;
 
 /// A background collection that finds no replica for this long yields its slot.
 pub(super) const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// The best-ranked candidates of one probe batch. A random device joins them.
 const PREFERRED_PROBE_COUNT: usize = 4;
+/// The same for a file that is at risk and has at least `LARGE_FILE_BYTES`. During a crowd, few devices are idle.
+const LARGE_FILE_PROBE_COUNT: usize = 12;
+const LARGE_FILE_BYTES: u64 = 32_000_000;
+/// The storage devices near a holder that join a batch, since those of other sites outrank them.
+const NEAR_STORAGE_PROBE_COUNT: usize = 2;
+/// How long a move waits for the holders to say whether they are repairing.
+const HOLDER_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Further devices of a batch that are known to be running, in case no preferred one is. A save needs two members.
 const LIVE_PROBE_COUNT: usize = 2;
 /// The interval between probe batches is a quarter of the search's age, within these bounds.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Work that has found no device for this long backs off, up to `MAX_BACKOFF_INTERVAL`.
 pub(super) const BACKOFF_START_AGE: Duration = Duration::from_mins(2);
@@ -30,13 +38,6 @@ pub(super) const MAX_BACKOFF_INTERVAL: Duration = Duration::from_mins(2);
 const REPROBE_INTERVAL_COUNT: u32 = 3;
 /// Bounds the memory of a search that goes through a large group without success.
 const MAX_CONTACTS: usize = 64;
-/// How long the best reply waits for a candidate with a better location rank, and for one with an equal rank.
-const BETTER_CANDIDATE_DELAY: Duration = Duration::from_millis(500);
-const EQUAL_CANDIDATE_DELAY: Duration = Duration::from_millis(20);
-/// A repair takes a device that runs this many fetches only if no other one answers, because it would be slow there.
-const OVERLOAD_FETCH_COUNT: u32 = 16;
-/// A repair of a file whose holder is probably asleep leaves a device with this many to those whose holder is gone.
-const MAX_PRECAUTION_FETCH_COUNT: u32 = 8;
 /// Stalled replicas that keep fetching beside their replacements. If the source is the bottleneck, the one with the
 /// most bytes must not start over.
 const MAX_STALLED_REPLICAS: usize = 1;
@@ -54,6 +55,7 @@ pub(super) struct Demand<'a> {
 
 #[derive(Default)]
 pub(super) struct Search {
+    pub priority: Priority,
     /// A rebalancing also asks the devices that are no better than the holders, for a spare pin.
     pub accepts_spare: bool,
     /// The file has its required number of pins on devices that are not absent, and loses none.
@@ -64,6 +66,11 @@ pub(super) struct Search {
     pub is_background: bool,
     /// This device is draining. Its machine may be retired, so no other daemon on it is asked or counted.
     pub excludes_own_machine: bool,
+    /// A rebalancing waits for a busy storage device instead of choosing a worse holder, which would cost a second
+    /// transfer. It also waits while one of the file's storage devices is repairing.
+    pub awaits_storage: bool,
+    /// It has had to wait, so it ends without a further search.
+    pub is_postponed: bool,
     /// The devices that are not probed.
     pub excluded_ids: BTreeSet<DeviceId>,
     /// Since when the demand has been unmet.
@@ -129,13 +136,28 @@ impl Collection {
             .retain(|id| self.contacts.get(id).is_none_or(|contact| !contact.is_replica() && !contact.is_available()));
         let mut holders = Vec::from_iter(holders);
         let copy_count = context.planner.count_machines(&holders) + demand.replica_count;
-        holders.extend(self.iter_active_replicas(now));
-        for device_id in self.list_missing_holders(&holders, copy_count, context) {
-            let delay = self.get_selection_delay(device_id, &holders, context);
+        let sources = &holders.clone();
+        let model = CostModel { file_id: self.file_id, size_bytes: self.size_bytes, sources, context };
+        holders.extend(self.iter_active_replicas(now).filter(|&id| Some(id) != self.trial.get_incumbent()));
+        for candidate in self.list_missing_holders(&holders, copy_count, &model) {
+            let (device_id, delay) = (candidate.device_id, self.get_selection_delay(&candidate, &holders, &model));
             let selection_time = *self.search.selection_start_time.get_or_insert(now) + delay;
             if now < selection_time {
                 return Some(selection_time);
             }
+            let mut must_wait = candidate.is_busy;
+            if self.search.awaits_storage && !must_wait && candidate.cost.needs_transfer {
+                let is_repairing = self.poll_repairing_holders(sources, context);
+                if is_repairing.is_none() && now < selection_time + HOLDER_REPLY_TIMEOUT {
+                    return Some(selection_time + HOLDER_REPLY_TIMEOUT);
+                }
+                must_wait = is_repairing == Some(true);
+            }
+            if must_wait {
+                self.search.is_postponed = true;
+                continue;
+            }
+            self.trial.record_selection(device_id, now);
             let operation = if self.purpose == Purpose::Release { Operation::Takeover } else { Operation::Store };
             self.contacts.entry(device_id).and_modify(|contact| contact.start_replica(operation, now));
             holders.push(device_id);
@@ -147,57 +169,37 @@ impl Collection {
             Purpose::Rebalance => usize::from(!self.contacts.values().any(is_successor)),
             _ => copy_count.saturating_sub(context.planner.count_machines(&holders)),
         };
-        if missing_count == 0 && !demand.needs_receipts {
+        if (missing_count == 0 && !demand.needs_receipts) || self.search.is_postponed {
             self.search.start_time = None;
             return None;
         }
         self.search.start_time.get_or_insert(now);
         if now >= self.search.next_probe_time {
-            self.probe_candidates(&Demand { replica_count: missing_count, holders: &holders, ..*demand }, rng, context);
+            self.probe_candidates(&Demand { replica_count: missing_count, holders: &holders, ..*demand }, rng, &model);
         }
         Some(self.search.next_probe_time)
     }
 
-    /// Returns the desired holders that have neither a pin nor a request for one, the best first.
-    fn list_missing_holders(&self, holders: &[DeviceId], copy_count: usize, context: Context) -> Vec<DeviceId> {
-        let candidates = self.contacts.iter().filter_map(|(&id, contact)| contact.to_candidate(id, context.now));
-        let candidates = &Vec::from_iter(candidates.filter(|candidate| match self.purpose {
-            // A handover cannot join another requester's replica, because it needs a pin of its own.
-            Purpose::Release => !candidate.is_replicating && !self.contacts[&candidate.device_id].has_refused_takeover,
-            Purpose::Rebalance => candidate.failure_count == 0,
-            Purpose::Repair if self.search.is_optional => {
-                candidate.is_replicating || candidate.fetch_count < MAX_PRECAUTION_FETCH_COUNT
-            }
-            Purpose::Repair => {
-                candidate.is_replicating
-                    || candidate.fetch_count < OVERLOAD_FETCH_COUNT
-                    || self.search.get_age(context.now) >= MIN_PROBE_INTERVAL
-            }
-            Purpose::Save => true,
-        }));
-        let mut placement = Placement { file_id: self.file_id, copy_count, holders, movable_holders: &[], candidates };
-        let all_holders = [holders, &[context.device_id]].concat();
-        let mut pinners = all_holders.clone();
-        let mut device_ids = if self.purpose == Purpose::Rebalance {
-            pinners.retain(|device_id| !self.contacts.get(device_id).is_some_and(Contact::is_replica));
-            (placement.holders, placement.movable_holders) = (&all_holders, &pinners);
-            context.planner.compute_target_holders(Placement { copy_count: self.required_copy_count, ..placement })
-        } else {
-            context.planner.compute_desired_holders(placement)
-        };
-        device_ids.retain(|device_id| !placement.holders.contains(device_id));
-        device_ids
+    /// Returns whether a storage device among `holders` is repairing, or `None` until each one has answered or timed out.
+    fn poll_repairing_holders(&mut self, holders: &[DeviceId], context: Context) -> Option<bool> {
+        let (mut has_every_answer, mut is_repairing) = (true, false);
+        for &device_id in holders.iter().filter(|&&device_id| context.planner.is_storage(device_id)) {
+            let contact = self.contacts.entry(device_id).or_insert_with(|| Contact::new(context.now));
+            has_every_answer &= contact.status.is_some() || contact.is_unreachable;
+            is_repairing |= contact.report.is_some_and(|report| report.is_repairing);
+        }
+        has_every_answer.then_some(is_repairing)
     }
 
     fn cancel_stalled_replicas(&mut self, outputs: &mut Vec<Output>, now: Duration) {
         let is_stalled = |contact: &Contact| contact.is_replica() && contact.is_stalled(self.size_bytes, now);
-        let mut stalled: Vec<_> = self.contacts.iter_mut().filter(|(_, contact)| is_stalled(contact)).collect();
+        let mut stalled: Vec<_> = self.contacts.iter().filter(|(_, contact)| is_stalled(contact)).collect();
         stalled.sort_by_key(|(_, contact)| (contact.is_unreachable, Reverse(contact.completed_bytes)));
-        for (index, (&peer, contact)) in stalled.into_iter().enumerate() {
-            if index >= MAX_STALLED_REPLICAS || contact.get_idle_time(self.size_bytes, now) >= REPLICA_TIMEOUT {
-                (contact.operation, contact.status) = (Operation::Query, None);
-                outputs.push(Output::Send(peer, DurabilityMessage::Cancel { file_id: self.file_id }));
-            }
+        let expired = stalled.into_iter().enumerate().filter(|(index, (_, contact))| {
+            *index >= MAX_STALLED_REPLICAS || contact.get_idle_time(self.size_bytes, now) >= REPLICA_TIMEOUT
+        });
+        for device_id in Vec::from_iter(expired.map(|(_, (&device_id, _))| device_id)) {
+            self.cancel_replica(device_id, outputs);
         }
     }
 
@@ -206,28 +208,14 @@ impl Collection {
         self.contacts.iter().filter(move |(_, contact)| is_active(contact)).map(|(&device_id, _)| device_id)
     }
 
-    fn get_selection_delay(&self, candidate_id: DeviceId, holders: &[DeviceId], context: Context) -> Duration {
-        let awaited = self.contacts.iter().filter(|(_, contact)| !contact.is_replica() && contact.is_awaiting_reply());
-        let best_awaited_rank = awaited.map(|(&device_id, _)| context.planner.rank_location(device_id, holders)).max();
-        if best_awaited_rank.is_some() && self.contacts[&candidate_id].selection_count > 0 {
-            return BETTER_CANDIDATE_DELAY;
-        }
-        match best_awaited_rank.cmp(&Some(context.planner.rank_location(candidate_id, holders))) {
-            std::cmp::Ordering::Greater => BETTER_CANDIDATE_DELAY,
-            std::cmp::Ordering::Equal => EQUAL_CANDIDATE_DELAY,
-            std::cmp::Ordering::Less => Duration::ZERO,
-        }
-    }
-
-    fn probe_candidates(&mut self, demand: &Demand, rng: &mut StdRng, context: Context) {
-        let now = context.now;
+    fn probe_candidates(&mut self, demand: &Demand, rng: &mut StdRng, model: &CostModel) {
+        let (context, now) = (model.context, model.context.now);
         let interval = self.search.get_probe_interval(now);
         self.search.next_probe_time = now + interval;
         let is_rebalance = self.purpose == Purpose::Rebalance;
-        let rank_location = |device_id| context.planner.rank_location(device_id, demand.holders);
         let all_holders = [demand.holders, &[context.device_id]].concat();
         let is_useful = |device_id| {
-            !is_rebalance || self.search.accepts_spare || context.planner.outranks_holder(device_id, &all_holders)
+            !is_rebalance || self.search.accepts_spare || context.planner.improves_holders(device_id, &all_holders)
         };
         let is_candidate = |&device_id: &DeviceId| match self.contacts.get(&device_id) {
             Some(contact) => {
@@ -258,19 +246,23 @@ impl Collection {
                         .map(|contact| contact.last_request_time)
                         .filter(|_| self.search.get_age(now) > Duration::ZERO),
                 ),
-                rank_location(device_id),
-                context.log.get_holding(device_id, self.file_id).is_seeded,
+                self.estimate_preference(device_id, demand.holders, model),
                 context.log.get_member_id(device_id) != own_member_id,
                 compute_affinity(self.file_id, device_id),
             ))
         });
-        let preferred_count = (PREFERRED_PROBE_COUNT + demand.replica_count.saturating_sub(1)).min(candidates.len());
+        let is_large = self.search.priority == Priority::Speed && self.size_bytes >= LARGE_FILE_BYTES;
+        let preferred_count =
+            if is_large && demand.replica_count > 0 { LARGE_FILE_PROBE_COUNT } else { PREFERRED_PROBE_COUNT };
+        let preferred_count = (preferred_count + demand.replica_count.saturating_sub(1)).min(candidates.len());
         let (preferred, others) = candidates.split_at(preferred_count);
         let (neighbours, mut live_devices) = (context.synchronizer.list_neighbours(), others.to_vec());
         live_devices.retain(|device_id| {
             neighbours.contains(device_id) || context.synchronizer.get_presence(*device_id) == Presence::Reachable
         });
-        for &device_id in preferred.iter().chain(live_devices.sample(rng, LIVE_PROBE_COUNT)).chain(others.choose(rng)) {
+        let near_storage = others.iter().filter(|&&id| context.planner.is_storage(id) && !model.is_remote(id));
+        let preferred = preferred.iter().chain(near_storage.take(NEAR_STORAGE_PROBE_COUNT));
+        for &device_id in preferred.chain(live_devices.sample(rng, LIVE_PROBE_COUNT)).chain(others.choose(rng)) {
             self.contacts.entry(device_id).or_insert_with(|| Contact::new(now)).needs_request = true;
         }
         self.prune_contacts();

@@ -233,6 +233,7 @@ impl Durability {
         if shortfall.lacks_key_receipt {
             collection.query_key_holders(context);
         }
+        collection.review_replica_rates(&mut self.outputs, context);
         let mut holders = tally.pinning_devices;
         holders.extend(is_own_pin_expected.then_some(self.device_id));
         let demand = Demand {

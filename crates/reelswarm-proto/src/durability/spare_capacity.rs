@@ -65,6 +65,8 @@ impl Durability {
             None
         } else if context.now < self.displacement.end_time || self.displacement.release_time.is_some_and(is_paused) {
             Some(Refusal::NoSpace)
+        } else if self.is_repairing(context.now) && !self.copies.has_sealed_copy(file_id) {
+            Some(Refusal::Busy)
         } else {
             self.find_takeover_refusal(file_id)
         }

@@ -40,6 +40,8 @@ pub struct FileDurability {
     pub pinned_copy_count: usize,
     /// The whole group runs on one machine, so each device counts as a copy.
     pub is_single_machine: bool,
+    /// The group has several sites, and the pins that count are all in one.
+    pub is_single_site: bool,
     /// Sorted by site, then by device.
     pub copies: Vec<CopyLocation>,
 }

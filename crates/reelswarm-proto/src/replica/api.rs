@@ -10,7 +10,8 @@ use reelswarm_log::{
 };
 
 use super::{
-    OutputState, ReplicaError, RetainedFile, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch, VolumeSpace,
+    LinkReport, OutputState, ReplicaError, RetainedFile, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch,
+    VolumeSpace,
 };
 
 /// The secret keys of this device.
@@ -208,6 +209,8 @@ pub enum Event {
     /// The cached copies of files whose pinned holders are all silent. `CollectGarbage` keeps them, and eviction takes
     /// them late.
     CopiesUnconfirmed(BTreeSet<FileId>),
+    /// What the swarm has learned about this device's link, and its rate limits. Report a change within seconds.
+    LinkChanged(LinkReport),
 }
 
 /// An obligation of the driver. Actions on one copy must take effect in order.

@@ -40,9 +40,9 @@ pub use self::registers::DeviceName;
 use self::registers::RegisterPublisher;
 use self::writer::Writer;
 pub use crate::durability::{
-    Backlog, CopyLocation, FileDurability, LocalCopy, OutputState, RecoverableFile, RetainedFile, RetainedPin,
-    RetainedPinAction, RetainedPinTask, Settings, ShareState, ShareStatus, SpaceLease, SpacePurpose, StorageStatus,
-    StoredCopyInfo, StoredState, VolumeSpace,
+    Backlog, CopyLocation, FileDurability, LinkReport, LocalCopy, OutputState, RecoverableFile, RetainedFile,
+    RetainedPin, RetainedPinAction, RetainedPinTask, Settings, ShareState, ShareStatus, SpaceLease, SpacePurpose,
+    StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
 };
 use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};
@@ -60,6 +60,7 @@ struct Core {
     log: Log,
     synchronizer: Synchronizer,
     planner: PlacementPlanner,
+    link: LinkReport,
     has_reconciled: bool,
     /// Why this device issues no receipts at present.
     refusal: Option<Refusal>,
@@ -71,8 +72,8 @@ struct Core {
 impl Core {
     fn get_context(&self) -> Context<'_> {
         let Self { signing_key, keyring, log, synchronizer, planner, .. } = self;
-        let &Self { device_id, has_reconciled, refusal, now, .. } = self;
-        Context { device_id, signing_key, keyring, log, synchronizer, planner, has_reconciled, refusal, now }
+        let &Self { device_id, link, has_reconciled, refusal, now, .. } = self;
+        Context { device_id, signing_key, keyring, log, synchronizer, planner, link, has_reconciled, refusal, now }
     }
 
     fn get_author(&self) -> Author<'_> {
@@ -128,6 +129,7 @@ impl Replica {
             log: stored.log,
             synchronizer,
             planner: PlacementPlanner::default(),
+            link: LinkReport::default(),
             has_reconciled: false,
             refusal: Some(Refusal::Syncing),
             now,
@@ -236,6 +238,7 @@ impl Replica {
             Event::CopyModified(file_id) => self.durability.copies.handle_copy_modified(file_id),
             Event::CopiesServed(file_ids) => self.durability.copies.set_served_copies(file_ids),
             Event::CopiesUnconfirmed(file_ids) => self.durability.copies.set_unconfirmed_copies(file_ids),
+            Event::LinkChanged(link) => self.core.link = link,
             Event::VolumeMeasured(space) => self.durability.copies.handle_measurement(space, now),
         }
         self.advance_state();

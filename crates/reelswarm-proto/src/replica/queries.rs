@@ -172,7 +172,12 @@ impl Replica {
     }
 
     pub fn list_files_at_risk(&self, file_ids: &[FileId]) -> Vec<FileDurability> {
-        self.durability.list_files_at_risk(file_ids, self.core.get_context())
+        self.durability.list_files_at_risk(file_ids, false, self.core.get_context())
+    }
+
+    /// Like [`Self::list_files_at_risk`], with the files that the loss of one site would leave without a pin.
+    pub fn list_weakly_held_files(&self, file_ids: &[FileId]) -> Vec<FileDurability> {
+        self.durability.list_files_at_risk(file_ids, true, self.core.get_context())
     }
 
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {

@@ -33,6 +33,11 @@ impl RateLevel {
         Self((LEVELS_PER_DOUBLING * (bytes_per_second / MIN_RATE).log2()).round() as u8)
     }
 
+    /// Returns bytes per second.
+    pub fn to_rate(self) -> f64 {
+        MIN_RATE * (f64::from(self.0) / LEVELS_PER_DOUBLING).exp2()
+    }
+
     /// Returns whether the rates differ by more than their rounding.
     pub fn is_above(self, other: Self) -> bool {
         self.0.saturating_sub(other.0) > 1

@@ -1,5 +1,6 @@
 //! A group of nodes in lockstep. A message takes one step, and a database write takes two.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +12,10 @@ use reelswarm_log::{
     RemovalTarget, Role, create_group,
 };
 use reelswarm_proto::replica::{
-    Command, CommandId, CommandOutput, ControlMessage, Event, Identity, Replica, ReplicaError, ShareState, ShareStatus,
-    SpaceLease, SpacePurpose,
+    Command, CommandId, CommandOutput, ControlMessage, Event, Identity, LinkReport, Replica, ReplicaError, ShareState,
+    ShareStatus, SpaceLease, SpacePurpose,
 };
+use reelswarm_proto::swarm::{LearnedLink, TrafficLimits};
 use reelswarm_proto::sync::SyncState;
 
 use crate::node::{Disk, DiskMode, Node, Process, StoredCopy};
@@ -42,6 +44,10 @@ fn generate_identity(rng: &mut StdRng) -> Identity {
     Identity { signing_key: Arc::new(SigningKey::generate(rng)), agreement_key: Arc::new(AgreementKey::generate(rng)) }
 }
 
+fn describe_device(site: &str) -> DeviceInfo {
+    DeviceInfo { site: site.into(), addresses: vec!["host:7420".into()], ..DeviceInfo::default() }
+}
+
 pub fn describe_file(size_bytes: u64, copy_count: u8) -> FileDescription {
     let (name, kind) = ("cut.mov".into(), ShareKind::File);
     FileDescription { name, size_bytes, kind, tags: Vec::new(), copy_count, shared_at_unix_seconds: 0 }
@@ -55,7 +61,7 @@ impl Cluster {
         let keyring = Keyring::new(identity.signing_key.device_id(), (*identity.agreement_key).clone());
         let (group_id, entries) =
             create_group(&root_key, &identity.signing_key, &keyring, "group", "admin", &mut rng).unwrap();
-        let info = DeviceInfo { site: sites[..1].into(), ..DeviceInfo::default() };
+        let info = describe_device(&sites[..1]);
         let nodes = vec![Node::new(identity, info, Disk::with_entries(entries))];
         let (now, loss_probability, cut_link, sent_messages, command_count) = Default::default();
         let mut cluster = Self {
@@ -104,7 +110,7 @@ impl Cluster {
         // The chain of an admin does not include its inviter, which is its first contact.
         let log = self.get_replica(inviter).log();
         let chain = [identity.signing_key.device_id(), inviter_id].map(|id| log.list_admission_chain(id)).concat();
-        let info = DeviceInfo { site: site.into(), ..DeviceInfo::default() };
+        let info = describe_device(site);
         self.add_node(Node {
             partition: self.nodes[inviter].partition,
             ..Node::new(identity, info, Disk::with_entries(chain))
@@ -330,9 +336,32 @@ impl Cluster {
         file_id
     }
 
-    /// Shares a file and waits until it is saved. Returns its ID and the index of its replica.
+    pub fn set_lan_limit(&mut self, index: usize, bytes_per_second: Option<u64>) {
+        let limits = TrafficLimits { lan: bytes_per_second.and_then(NonZeroU64::new), ..TrafficLimits::default() };
+        self.send_event(index, Event::LinkChanged(LinkReport::new(LearnedLink::default(), limits)));
+    }
+
+    /// Runs `action` while the other devices in the site of node `index` report a low rate limit. The replicas of
+    /// its shares then go to another site if there is one, where they stay.
+    #[track_caller]
+    pub fn run_with_slow_site<T>(&mut self, index: usize, action: impl FnOnce(&mut Self) -> T) -> T {
+        let mut indices = self.list_running_nodes();
+        indices.retain(|&other| other != index && self.nodes[other].info.site == self.nodes[index].info.site);
+        indices.iter().for_each(|&other| self.set_lan_limit(other, Some(1_000_000)));
+        let result = action(self);
+        indices.iter().for_each(|&other| self.set_lan_limit(other, None));
+        result
+    }
+
+    /// Like [`Self::save_file_nearby`], with the replica in another site if there is one.
     #[track_caller]
     pub fn save_file(&mut self, index: usize) -> (FileId, usize) {
+        self.run_with_slow_site(index, |cluster| cluster.save_file_nearby(index))
+    }
+
+    /// Shares a file and waits until it is saved. Returns its ID and the index of its replica.
+    #[track_caller]
+    pub fn save_file_nearby(&mut self, index: usize) -> (FileId, usize) {
         let file_id = self.share_file(index);
         self.wait_until_saved(index, file_id);
         self.advance_clock(Duration::from_secs(1));
@@ -340,12 +369,21 @@ impl Cluster {
         (file_id, self.list_pinners(file_id).into_iter().find(|&pinner| pinner != index).unwrap())
     }
 
+    /// The replicas go to other sites if there are some.
+    #[track_caller]
+    pub fn save_three_copies(&mut self, index: usize, size_bytes: u64) -> FileId {
+        self.run_with_slow_site(index, |cluster| {
+            let file_id = cluster.begin_share(index, size_bytes, 3);
+            cluster.finish_share(index, file_id);
+            cluster.wait_until_saved(index, file_id);
+            file_id
+        })
+    }
+
     /// Saves a file on three nodes, so that it needs no spare pin. Also returns the two replicas.
     #[track_caller]
     pub fn save_file_on_three_nodes(&mut self, index: usize) -> (FileId, [usize; 2]) {
-        let file_id = self.begin_share(index, FILE_BYTES, 3);
-        self.finish_share(index, file_id);
-        self.wait_until_saved(index, file_id);
+        let file_id = self.save_three_copies(index, FILE_BYTES);
         self.advance_clock(Duration::from_secs(1));
         let replicas = Vec::from_iter(self.list_pinners(file_id).into_iter().filter(|&pinner| pinner != index));
         (file_id, replicas.try_into().unwrap())

@@ -81,7 +81,13 @@ pub fn inject_receipts(cluster: &mut Cluster, sender: usize, sign_receipt: impl 
         let (file_id, nonce) = request.unwrap();
         let scope = ReceiptScope { group_id: cluster.group_id, requester: cluster.get_device_id(0), file_id, nonce };
         let receipt = Some(sign_receipt(cluster, scope));
-        let reply = DurabilityMessage::Reply { file_id, nonce, status: HolderStatus::Pinned, receipt };
+        let reply = DurabilityMessage::Reply {
+            file_id,
+            nonce,
+            status: HolderStatus::Pinned,
+            receipt,
+            report: Default::default(),
+        };
         let bytes = ControlMessage::Durability(reply).to_bytes();
         cluster.send_event(0, Event::Message { peer: cluster.get_device_id(sender), bytes });
         cluster.advance_clock(STEP * 10);
@@ -92,9 +98,7 @@ pub fn inject_receipts(cluster: &mut Cluster, sender: usize, sign_receipt: impl 
 fn pin_is_released_only_for_a_takeover_receipt_with_the_right_signer_and_scope() {
     // With one of three holders stopped, the other holder and a successor are no surplus.
     let mut cluster = Cluster::new("aabc", 3);
-    let file_id = cluster.begin_share(0, FILE_BYTES, 3);
-    cluster.finish_share(0, file_id);
-    cluster.wait_until_saved(0, file_id);
+    let file_id = cluster.save_three_copies(0, FILE_BYTES);
     cluster.wait_until_converged();
     assert_eq!(cluster.list_pinners(file_id), [0, 2, 3]);
     cluster.stop_node(3);

@@ -148,7 +148,7 @@ fn inject_faulty_write(cluster: &mut Cluster, index: usize, file_id: FileId) {
 #[test]
 fn faulty_write_of_either_copy_does_not_save_a_share() {
     for victim in [0, 2] {
-        let mut cluster = Cluster::new("aab", 8);
+        let mut cluster = Cluster::new("aba", 8);
         let file_id = cluster.begin_share(0, FILE_BYTES, 2);
         // The replica gets its pieces from the sharer's memory.
         cluster.advance_clock(Duration::from_secs(2));

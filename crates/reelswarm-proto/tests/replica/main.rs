@@ -12,6 +12,7 @@ mod handover;
 mod log;
 mod lost_copies;
 mod node;
+mod placement;
 mod projects;
 mod rebalancing;
 mod removal;

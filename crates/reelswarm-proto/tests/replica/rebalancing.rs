@@ -18,7 +18,7 @@ fn count_requests(cluster: &Cluster) -> usize {
 
 /// Also checks after each step that every file has two pins.
 #[track_caller]
-fn wait_for_pinners(cluster: &mut Cluster, file_ids: &[FileId], is_expected: impl Fn(&[usize]) -> bool) {
+pub fn wait_for_pinners(cluster: &mut Cluster, file_ids: &[FileId], is_expected: impl Fn(&[usize]) -> bool) {
     for _ in 0..6 * TIMEOUT.as_millis() / STEP.as_millis() {
         let pinners = Vec::from_iter(file_ids.iter().map(|&file_id| cluster.list_pinners(file_id)));
         assert!(pinners.iter().all(|indices| indices.len() >= 2), "pinners={pinners:?}");
@@ -31,7 +31,7 @@ fn wait_for_pinners(cluster: &mut Cluster, file_ids: &[FileId], is_expected: imp
 }
 
 #[track_caller]
-fn assert_no_further_requests(cluster: &mut Cluster) {
+pub fn assert_no_further_requests(cluster: &mut Cluster) {
     cluster.advance_clock(TIMEOUT);
     cluster.sent_messages.clear();
     cluster.advance_clock(4 * TIMEOUT);
@@ -88,6 +88,7 @@ fn full_storage_device_is_probed_ever_more_rarely_and_no_copy_is_reread() {
 fn pin_leaves_a_laptop_while_the_other_holder_sleeps() {
     let mut cluster = Cluster::new("aaab", 4);
     let (file_id, replica) = cluster.save_file(0);
+    cluster.nodes[2].info.site = "c".into();
     cluster.reconfigure_nodes([1, 2], |node| node.info.is_storage = true);
     cluster.nodes[replica].partition = 1;
     wait_for_pinners(&mut cluster, &[file_id], |pinners| pinners == [1, 2, 3]);
@@ -218,7 +219,7 @@ fn unseeded_file_does_not_return_to_the_only_device_of_a_site_until_a_repair_nee
 }
 
 #[test]
-fn moves_to_a_new_site_run_two_at_a_time_and_show_as_a_backlog() {
+fn moves_to_a_new_site_run_four_at_a_time_and_show_as_a_backlog() {
     let mut cluster = Cluster::new("aaa", 12);
     cluster.reconfigure_nodes([0, 1], |node| node.info.is_storage = true);
     let file_ids = save_files(&mut cluster, 0, 20, FILE_BYTES);
@@ -229,7 +230,7 @@ fn moves_to_a_new_site_run_two_at_a_time_and_show_as_a_backlog() {
     let sum_backlog = |cluster: &Cluster| (0..4).map(|index| cluster.get_replica(index).get_backlog().move_bytes).sum();
     cluster.wait_until(|cluster| cluster.nodes[index].started_fetch_count > 0);
     cluster.advance_clock(Duration::from_secs(2));
-    assert!(cluster.nodes[index].started_fetch_count <= 2 * 2);
+    assert!(cluster.nodes[index].started_fetch_count <= 2 * 4);
     let backlog_bytes: u64 = sum_backlog(&cluster);
     assert_eq!(backlog_bytes, 20 * FILE_BYTES);
     wait_for_pinners(&mut cluster, &file_ids, |pinners| matches!(pinners, [0 | 1, 3]));
@@ -251,7 +252,7 @@ fn spare_pins_give_way_to_a_share_that_fits_nowhere_else() {
 fn lists_are_identical_for_seconds_at_a_time_while_repairs_and_moves_continue() {
     let mut cluster = Cluster::new("aabbcc", 14);
     cluster.reconfigure_nodes([0, 2], |node| node.info.is_storage = true);
-    (0..4).for_each(|_| _ = save_files(&mut cluster, 0, 25, FILE_BYTES));
+    (0..4).for_each(|_| _ = cluster.run_with_slow_site(0, |cluster| save_files(cluster, 0, 25, FILE_BYTES)));
     cluster.reconfigure_nodes([3, 4], |node| node.info.is_storage = true);
     cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 4);
     cluster.stop_node(2);

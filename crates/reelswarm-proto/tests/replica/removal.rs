@@ -154,7 +154,7 @@ fn last_cached_copy_survives_a_late_retraction_whether_or_not_its_device_knows_t
 #[test]
 fn seeders_leave_the_preservation_of_a_file_to_its_running_holder() {
     let mut cluster = Cluster::new("aabcdef", 10);
-    let (file_id, ..) = seed_file_widely(&mut cluster);
+    let (file_id, holder, seeders) = seed_file_widely(&mut cluster);
     cluster.nodes[0].partition = 1;
     cluster.remove_device(1);
     cluster.run_command(1, Command::Retract(file_id)).unwrap();
@@ -163,7 +163,10 @@ fn seeders_leave_the_preservation_of_a_file_to_its_running_holder() {
     cluster.nodes[0].partition = 0;
     cluster.advance_clock(Duration::from_mins(1));
     assert!(cluster.has_state_everywhere(file_id, FileState::Withdrawn));
-    assert_eq!(cluster.count_entries(0, EntryKind::Preserve), 1);
+    let entries = cluster.nodes[0].disk.entries.values().filter(|entry| entry.kind() == EntryKind::Preserve);
+    let authors = Vec::from_iter(entries.map(|entry| entry.author()));
+    assert!(authors.contains(&cluster.get_device_id(holder)));
+    assert!(seeders.iter().all(|&index| !authors.contains(&cluster.get_device_id(index))));
 }
 
 #[test]

@@ -73,9 +73,7 @@ fn absent_holder_is_replaced_and_the_surplus_is_released_on_its_return() {
 #[test]
 fn removed_holder_is_replaced_promptly_and_once() {
     let mut cluster = Cluster::new("aabbcc", 4);
-    let file_id = cluster.begin_share(0, 2_000_000_000, 3);
-    cluster.finish_share(0, file_id);
-    cluster.wait_until_saved(0, file_id);
+    let file_id = cluster.save_three_copies(0, 2_000_000_000);
     cluster.wait_until_converged();
     let victim = cluster.list_pinners(file_id)[1];
     cluster.stop_node(victim);

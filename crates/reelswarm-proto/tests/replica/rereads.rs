@@ -21,7 +21,7 @@ fn count_busy_replies(cluster: &Cluster) -> usize {
 
 /// Nodes 0 and 2 pin `file_count` files.
 fn save_files(file_count: usize, rng_seed: u64) -> (Cluster, Vec<FileId>) {
-    let mut cluster = Cluster::new("aab", rng_seed);
+    let mut cluster = Cluster::new("aba", rng_seed);
     let file_ids = Vec::from_iter((0..file_count).map(|_| cluster.share_file(0)));
     file_ids.iter().for_each(|&file_id| _ = cluster.wait_until_saved(0, file_id));
     cluster.wait_until_converged();

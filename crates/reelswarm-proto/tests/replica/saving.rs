@@ -21,20 +21,9 @@ fn has_sent_receipt(cluster: &Cluster, index: usize) -> bool {
 }
 
 #[test]
-fn replica_goes_to_a_storage_device_of_another_site() {
-    let mut cluster = Cluster::new("aabbbc", 1);
-    cluster.reconfigure_nodes([1, 3], |node| node.info.is_storage = true);
-    for _ in 0..4 {
-        assert_eq!(cluster.save_file(0).1, 3);
-    }
-    cluster.advance_clock(TIMEOUT);
-    // The sharer's own pins have moved to the storage device of its site.
-    assert_eq!(Vec::from_iter(cluster.nodes.iter().map(|node| node.started_fetch_count)), [0, 4, 0, 4, 0, 0]);
-}
-
-#[test]
 fn fetcher_that_finishes_before_the_replica_saves_the_share_and_the_replica_keeps_its_pieces() {
     let (mut cluster, replica, fetcher) = (Cluster::new("aba", 1), 1, 2);
+    cluster.set_lan_limit(fetcher, Some(FILE_BYTES));
     cluster.nodes[replica].fetch_bytes_per_second = FILE_BYTES / 25;
     let file_id = cluster.begin_share(0, FILE_BYTES, 2);
     cluster.wait_until(|cluster| cluster.nodes[replica].started_fetch_count == 1);
@@ -59,7 +48,8 @@ fn requested_copies_are_spread_over_sites() {
     assert_eq!(cluster.list_pinners(file_id).len(), 3);
     cluster.advance_clock(TIMEOUT);
     let durability = cluster.get_replica(1).get_file_durability(file_id).unwrap();
-    assert_eq!(durability.copies.iter().map(|copy| copy.site.as_str()).collect::<String>(), "abc");
+    let pinned_copies = durability.copies.iter().filter(|copy| copy.is_pinned);
+    assert_eq!(pinned_copies.map(|copy| copy.site.as_str()).collect::<String>(), "abc");
     assert!(durability.pinned_copy_count >= durability.required_copy_count);
     for copy_count in [0, 1, 17] {
         let result = cluster.run_command(
@@ -79,7 +69,7 @@ fn requested_copies_are_spread_over_sites() {
 fn replica_fetches_during_sealing_despite_frozen_candidates() {
     for frozen_count in [0, 5] {
         let mut cluster = Cluster::new("aaabbbcc", 3);
-        cluster.nodes[3..][..frozen_count].iter_mut().for_each(|node| node.partition = 1);
+        cluster.nodes[1..][..frozen_count].iter_mut().for_each(|node| node.partition = 1);
         let (start_time, transfer_time) = (cluster.now, Duration::from_secs(20));
         let file_id = cluster.begin_share(0, 2_000_000_000, 2);
         cluster.advance_clock(Duration::from_secs(8));
@@ -97,7 +87,7 @@ fn replica_fetches_during_sealing_despite_frozen_candidates() {
 #[test]
 fn stalled_or_frozen_replica_is_replaced_and_cancelled() {
     for is_frozen in [false, true] {
-        let mut cluster = Cluster::new("aaab", 4);
+        let mut cluster = Cluster::new("abba", 4);
         cluster.nodes[3].fetch_bytes_per_second = 10_000;
         let file_id = cluster.share_file(0);
         cluster.wait_until(|cluster| cluster.nodes[3].started_fetch_count == 1);
@@ -227,7 +217,7 @@ fn old_receipt_of_a_lost_copy_does_not_save_a_share() {
 
 #[test]
 fn resumed_fetch_is_verified_before_its_receipt() {
-    let mut cluster = Cluster::new("aab", 12);
+    let mut cluster = Cluster::new("aba", 12);
     cluster.nodes[2].fetch_bytes_per_second = FILE_BYTES / 5;
     let file_id = cluster.share_file(0);
     cluster.advance_clock(Duration::from_secs(2));
@@ -354,12 +344,13 @@ fn replica_keeps_its_pieces_when_the_requester_restarts() {
 
 #[test]
 fn replica_deletes_its_pieces_when_the_restarted_requester_chooses_another_device() {
-    let mut cluster = Cluster::new("aab", 1);
+    let mut cluster = Cluster::new("aaa", 1);
     cluster.stop_node(2);
     cluster.nodes[1].fetch_bytes_per_second = FILE_BYTES / 100;
     let file_id = cluster.share_file(0);
     cluster.wait_until(|cluster| cluster.nodes[1].disk.copies.contains_key(&file_id));
     cluster.start_node(2);
+    cluster.set_lan_limit(1, Some(FILE_BYTES / 100));
     cluster.wait_until_converged();
     cluster.start_node(0);
     cluster.wait_until_saved(0, file_id);

@@ -265,6 +265,7 @@ impl World {
     }
 
     /// Expects exactly one spare pin unless storage devices have the requested number, and otherwise none.
+    /// If those are all in one site, one further pin in another site is no surplus.
     fn check_pin_count(
         &mut self,
         file_id: FileId,
@@ -275,7 +276,12 @@ impl World {
         let description = &self.oracle.files[&file_id].description;
         let (copy_count, size_bytes) = (usize::from(description.copy_count), description.size_bytes);
         let storage_count = pinners.iter().filter(|&&index| self.machines[index].info.is_storage).count();
-        if pinners.len() <= copy_count + usize::from(storage_count < copy_count) {
+        let get_site = |&index: &usize| self.scenario.profiles[index].site_index;
+        let storage_pinners = pinners.iter().filter(|&&index| self.machines[index].info.is_storage);
+        let storage_sites = BTreeSet::from_iter(storage_pinners.map(get_site));
+        let has_site_pin =
+            storage_sites.len() == 1 && pinners.iter().any(|index| !storage_sites.contains(&get_site(index)));
+        if pinners.len() <= copy_count + usize::from(storage_count < copy_count || has_site_pin) {
             self.clear_deadline(file_id, ViolationKind::SurplusPin);
         } else if self.are_connected(pinners) {
             conditions.push((file_id, ViolationKind::SurplusPin));

@@ -120,7 +120,8 @@ fn render_share_status(status: &ShareStatus) -> String {
     fields.extend(status.recipient_count.map(|count| ("Sent to", format_count(count, "recipient"))));
     if copy_count > 0 {
         let sites: Vec<_> = status.copies_by_site.iter().map(|(site, count)| format!("{site} ({count})")).collect();
-        fields.push(("Sites", sites.join(", ")));
+        let suffix = if status.is_single_site { "; no other site has a pinned copy yet" } else { "" };
+        fields.push(("Sites", sites.join(", ") + suffix));
     }
     for holder in &status.unreachable_holders {
         let duration = format_duration(holder.unreachable_seconds);

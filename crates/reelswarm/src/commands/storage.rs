@@ -65,7 +65,18 @@ pub async fn list_at_risk_files(session: &Session) -> CommandResult {
             });
             [abbreviate_id(file.file_id), file.name.clone(), format_size(file.size_bytes), copies, key_holders]
         });
-        render_table(["ID", "NAME", "SIZE", "COPIES", "KEY HOLDERS"], rows, "No file is at risk.")
+        let header = ["ID", "NAME", "SIZE", "COPIES", "KEY HOLDERS"];
+        if reply.single_site_files.is_empty() {
+            return render_table(header, rows, "No file is at risk.");
+        }
+        let site_rows = reply.single_site_files.iter().map(|file| {
+            [abbreviate_id(file.file_id), file.name.clone(), format_size(file.size_bytes), file.site.clone()]
+        });
+        format!(
+            "{}\n\nThese files have their copies in only one site so far:\n{}",
+            render_table(header, rows, "No file lacks a copy or a key holder."),
+            render_table(["ID", "NAME", "SIZE", "SITE"], site_rows, "")
+        )
     })
 }
 

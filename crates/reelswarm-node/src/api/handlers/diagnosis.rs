@@ -128,7 +128,7 @@ fn check_site_names<'a>(sites: impl Iterator<Item = &'a String>) -> Vec<Check> {
 
 /// Returns `None` if every live file has a pin that counts. A pending share has only one, so fewer than requested are normal.
 fn check_pins(shares: &Shares) -> Option<Check> {
-    let file_count = shares.list_at_risk_files().iter().filter(|file| file.copy_count == 0).count();
+    let file_count = shares.report_copy_risks().files.iter().filter(|file| file.copy_count == 0).count();
     let message = format!("files without a pinned copy: {file_count}; `reelswarm at-risk` lists them");
     (file_count > 0).then(|| Check::new("copies", Severity::Warning, message))
 }

@@ -7,8 +7,8 @@ use crate::api::Services;
 use crate::api::context::{Deadline, RequestContext};
 use crate::api::fleet_messages::RecoverableList;
 use crate::api::messages::{
-    CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
-    ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
+    CollectGarbage, FetchedFile, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles, ListRecoverable,
+    RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
 };
 use crate::catalog::{FileLookup, name_devices};
 use crate::copies::{DrainStatus, ScrubReport};
@@ -16,7 +16,7 @@ use crate::data_directory::ExpectedVolume;
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::Freshness;
 use crate::retention::RecoverySearch;
-use crate::sharing::AtRiskFile;
+use crate::sharing::RiskReport;
 
 pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<FileReference, NodeError> {
     let file_id = services.resolve_file(&request.file).await?;
@@ -49,10 +49,10 @@ pub async fn scrub_store(services: &Services, _: ScrubStore) -> Result<ScrubRepo
     services.copies.scrub_store().await
 }
 
-pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Result<FileList<AtRiskFile>, NodeError> {
-    let mut files = services.shares.list_at_risk_files();
-    services.shares.add_key_risks(&mut files).await;
-    Ok(FileList { files })
+pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Result<RiskReport, NodeError> {
+    let mut report = services.shares.report_copy_risks();
+    services.shares.add_key_risks(&mut report.files).await;
+    Ok(report)
 }
 
 pub async fn set_draining(services: &Services, request: SetDraining) -> Result<DrainStatus, NodeError> {

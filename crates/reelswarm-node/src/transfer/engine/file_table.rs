@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reelswarm_crypto::{FileId, PieceLayout};
-use reelswarm_proto::swarm::{DeltaMode, MAX_IDLE_TIME, Swarm, SwarmId};
+use reelswarm_proto::replica::{Event, LinkReport};
+use reelswarm_proto::swarm::{DeltaMode, MAX_IDLE_TIME, Swarm, SwarmDirectory, SwarmId};
 use reelswarm_proto::transfer::{ExchangeChange, FileUse, StepFailure};
 use reelswarm_store::{PieceCopy, PooledBuffer};
 
@@ -210,6 +211,11 @@ impl FileTable {
             file.start_due_reopening(&self.swarm, &self.transfers.context.copies, self.now);
             self.transfers.progress.lock().insert(file.session.file_id, file.describe_progress(&self.swarm, self.now));
         }
+    }
+
+    pub fn report_link(&self) {
+        let link = LinkReport::new(self.swarm.learned_link(), self.directory.get_traffic_limits());
+        self.transfers.context.replica.report_event(Event::LinkChanged(link));
     }
 
     fn report_served_copies(&self) {

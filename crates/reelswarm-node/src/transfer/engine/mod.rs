@@ -9,7 +9,7 @@ mod memory;
 mod session_events;
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, PieceLayout, TAG_BYTES};
 use reelswarm_proto::swarm::{PieceHeader, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
@@ -35,6 +35,9 @@ use super::storage::Target;
 use super::{JobClasses, Phase, Transfers};
 use crate::replica::FileAvailability;
 use crate::transport::{SwarmEvent, TransportStatistics};
+
+/// How soon placement learns of a new zone, rate or rate limit.
+const LINK_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
 pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
@@ -90,6 +93,8 @@ impl Engine {
     ) {
         let (start_time, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut link_reports = tokio::time::interval(LINK_REPORT_INTERVAL);
+        link_reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some(event) = events.recv() => {
@@ -104,6 +109,7 @@ impl Engine {
                     self.table.now = start_time.elapsed();
                     self.handle_tick();
                 }
+                _ = link_reports.tick() => self.table.report_link(),
             }
             let has_backlog = network.capacity() == 0;
             for event in (0..events.len()).map_while(|_| events.try_recv().ok()) {

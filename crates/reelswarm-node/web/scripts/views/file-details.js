@@ -178,6 +178,7 @@ function renderDurability(status) {
     isStateKnown && reason && createHint(formatMessage(reason)),
     advice && createHint(formatMessage(advice)),
     sites.map(([site, count]) => renderSiteValue(site, formatCount(count, "copy", "copies"))),
+    status.is_single_site && createHint("No other site has a pinned copy yet."),
     status.unreachable_holders.map(renderUnreachableHolder),
     status.is_single_machine && createHint("Each device counts as a copy, because the group runs on one machine."),
   ];

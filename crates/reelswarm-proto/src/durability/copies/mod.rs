@@ -30,7 +30,7 @@ pub(crate) use self::verification::Requirement;
 use self::verification::Verification;
 use self::verification_queue::{ReadPriority, VerificationQueue};
 use super::timers::{TimerSet, UptimeClock};
-use super::{Context, Nonce, Output, PinId, Settings, StoredState, is_replicated};
+use super::{Context, Nonce, Output, PinId, Settings, StoreUsage, StoredState, is_replicated};
 use crate::error::ReplicaError;
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -228,6 +228,16 @@ impl CopyTable {
     /// Counts the copies that are being fetched or sealed, for the user or for another device.
     pub(super) fn count_transfers(&self) -> usize {
         self.totals.transfer_count()
+    }
+
+    /// Iterates over the files of [`Self::count_transfers`], each with whether the user is fetching it.
+    pub(super) fn iter_transfers(&self) -> impl Iterator<Item = (FileId, bool)> {
+        let is_user_fetch = |file_id| self.get_copy(file_id).is_some_and(|copy| copy.output_lease_count > 0);
+        self.totals.iter_transferring_ids().map(move |file_id| (file_id, is_user_fetch(file_id)))
+    }
+
+    pub(super) fn get_store_usage(&self) -> StoreUsage {
+        StoreUsage { pinned_bytes: self.totals.pinned_bytes(), capacity_bytes: self.ledger.get_admission_limit() }
     }
 
     pub(super) fn get_fetched_bytes(&self, file_id: FileId) -> u64 {

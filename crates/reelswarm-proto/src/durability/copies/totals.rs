@@ -33,6 +33,10 @@ impl CopyTotals {
         self.pinned_bytes
     }
 
+    pub fn iter_transferring_ids(&self) -> impl Iterator<Item = FileId> {
+        self.transferring_ids.iter().copied()
+    }
+
     pub fn transfer_count(&self) -> usize {
         self.transferring_ids.len()
     }
