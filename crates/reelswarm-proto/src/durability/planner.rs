@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{Log, MachineId, MemberId};
+use reelswarm_log::{InboundAccess, Log, MachineId, MemberId};
 
 use super::StoreUsage;
 use super::cost::{LinkRank, TransferCost};
@@ -160,7 +160,8 @@ impl PlacementPlanner {
                 member_id: log.get_member_id(device_id),
                 site_index: info.map(|info| *site_indices.entry(info.site.as_str()).or_insert(site_count)),
                 is_storage: info.is_some_and(|info| info.is_storage),
-                accepts_connections: info.is_some_and(|info| !info.addresses.is_empty()),
+                accepts_connections: info
+                    .is_some_and(|info| !info.addresses.is_empty() && info.access != InboundAccess::Indirect),
             };
             (device_id, location)
         };
