@@ -77,6 +77,8 @@ pub(super) struct Collection {
     pub contacts: BTreeMap<DeviceId, Contact>,
     pub search: Search,
     pub trial: ReplicaTrial,
+    /// The storage device to which a rebalancing gives this device's pin, although it is no better a holder.
+    pub successor_id: Option<DeviceId>,
     /// The present round began before the `Share` existed, so its requests may have expired without a receipt.
     pub is_offer_round: bool,
     /// The receipts that are being collected may end this device's pin. A rebalancing first adds holders.
@@ -101,6 +103,7 @@ impl Collection {
             contacts: BTreeMap::new(),
             search: Search::default(),
             trial: ReplicaTrial::default(),
+            successor_id: None,
             is_offer_round: false,
             is_releasing: purpose == Purpose::Release,
             round: ReceiptRound::new(Nonce(rng.random()), now),

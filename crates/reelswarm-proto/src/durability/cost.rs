@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 
 use reelswarm_crypto::{DeviceId, FileId};
 
-use super::message::{DeviceReport, LinkReport, StoreUsage};
+use super::message::{DeviceReport, LinkReport};
 use super::{Context, Durability};
 use crate::swarm::{LearnedLink, RateLevel, TrafficLimits};
 
@@ -159,9 +159,5 @@ impl Durability {
             }
         }
         report
-    }
-
-    pub(super) fn get_store_usage(&self) -> StoreUsage {
-        self.copies.get_store_usage()
     }
 }

@@ -59,6 +59,11 @@ pub enum DurabilityMessage {
         #[serde(skip_serializing_if = "Appended::is_absent")]
         declarations: Appended<Vec<Silence>>,
     },
+    /// From one storage device to another.
+    Usage {
+        usage: StoreUsage,
+        needs_answer: bool,
+    },
 }
 
 /// The first bytes of a device ID. A report of 2,000 devices has about 24 kB.

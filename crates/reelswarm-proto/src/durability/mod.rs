@@ -14,6 +14,8 @@
 
 mod announcements;
 mod availability;
+mod balancer;
+mod balancing;
 mod collection;
 mod contact;
 mod copies;
@@ -57,6 +59,7 @@ use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 use reelswarm_log::{EntryKind, FileRef, FileState, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
 use self::announcements::{AnnouncementSchedule, BackgroundChange, Clocks};
+use self::balancer::Balancer;
 pub(crate) use self::copies::SeedIntent;
 use self::copies::{CopyRecord, CopyTable};
 pub use self::copies::{OutputState, RetainedFile, SpaceLease, SpacePurpose, VolumeSpace};
@@ -186,6 +189,7 @@ pub(crate) struct Durability {
     announcements: AnnouncementSchedule,
     declined_files: DeclinedFiles,
     displacement: Displacement,
+    balancer: Balancer,
     requests: RequestTable,
     detector: FailureDetector,
     reachability: ReachabilityTable,
@@ -259,6 +263,7 @@ impl Durability {
             announcements: AnnouncementSchedule::default(),
             declined_files: DeclinedFiles::load(&stored.local_records)?,
             displacement: Displacement::default(),
+            balancer: Balancer::default(),
             requests: RequestTable::default(),
             confirmed_reading: presence.confirmed_reading,
             report_limiter: RateLimiter::new(REPORT_RATE),
@@ -359,6 +364,7 @@ impl Durability {
                 self.handle_request(file_id, peer, nonce, size_bytes, (operation, options), context.now);
             }
             DurabilityMessage::Reply { file_id, nonce, status, receipt, report } => {
+                report.0.inspect(|report| self.balancer.update_usage(peer, report.usage));
                 if let Some(collection) = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_mut()) {
                     collection.handle_reply(peer, nonce, status, receipt, report.0, context);
                     self.mark_file(file_id);
@@ -371,6 +377,7 @@ impl Durability {
             }
             DurabilityMessage::Ping => self.outputs.push(Output::Send(peer, DurabilityMessage::Pong)),
             DurabilityMessage::Pong => {}
+            DurabilityMessage::Usage { usage, needs_answer } => self.handle_usage(peer, usage, needs_answer, context),
             DurabilityMessage::ReportRequest { request_time_ms } => {
                 if self.report_limiter.take_tokens(peer, 1, context.now) {
                     self.outputs.push(Output::Send(peer, self.detector.build_report(request_time_ms, context.now)));
@@ -467,6 +474,7 @@ impl Durability {
         self.record_forgotten_pins(context);
         self.copies.start_rereads(context.now);
         self.copies.enforce_limits(context);
+        self.review_balance(context);
         self.evaluate_marked_files(context);
     }
 

@@ -185,6 +185,20 @@ impl PlacementPlanner {
         self.get_location(device_id).is_storage
     }
 
+    pub(super) fn iter_storage_devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.locations.iter().filter(|(_, location)| location.is_storage).map(|&(device_id, _)| device_id)
+    }
+
+    /// Whether `other_ids` are at least as good a set of holders with `candidate_id` as with `holder_id`.
+    pub(super) fn can_replace_holder(
+        &self,
+        candidate_id: DeviceId,
+        holder_id: DeviceId,
+        other_ids: &[DeviceId],
+    ) -> bool {
+        self.rank_location(candidate_id, other_ids) >= self.rank_location(holder_id, other_ids)
+    }
+
     pub(super) fn accepts_connections(&self, device_id: DeviceId) -> bool {
         self.get_location(device_id).accepts_connections
     }

@@ -89,6 +89,14 @@ impl Plan {
         self.collection.is_some() || self.step.is_some() || self.shortage_time.is_some() || self.backoff.is_some()
     }
 
+    /// Whether a move of the `Balancer` is running, or waits for its first attempt.
+    pub fn is_balancing(&self) -> bool {
+        match &self.collection {
+            Some(collection) => collection.successor_id.is_some(),
+            None => self.backoff.is_none() && self.get_step().is_some_and(|step| step.risk == Risk::Imbalance),
+        }
+    }
+
     /// Whether too few holders confirm their pins.
     fn needs_repair(&self) -> bool {
         self.get_step().is_some_and(|step| step.purpose == Purpose::Repair)
@@ -229,7 +237,10 @@ impl Durability {
             mover_timeout: self.get_mover_timeout(),
         };
         other_holders.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
-        let step = derive_step(&facts, context.planner);
+        let balancing_step =
+            Step { role: Role::Mover, ..Step::new(Purpose::Rebalance, Risk::Imbalance, facts.required_count) };
+        let is_balanced = self.balancer.get_target(file_id).is_some() && !facts.should_release;
+        let step = derive_step(&facts, context.planner).or(is_balanced.then_some(balancing_step));
         if let Some(time) = rescue_time {
             if !self.reachability.refresh_devices(&other_holders, time, now) {
                 self.timers.schedule_timer(file_id, now + PING_TIMEOUT);
@@ -341,6 +352,7 @@ impl Durability {
             self.collecting_files.insert(file_id);
             let mut collection =
                 Collection::new(file_id, size_bytes, step.copy_count, step.purpose, &mut self.rng, context.now);
+            collection.successor_id = self.balancer.get_target(file_id).filter(|_| step.risk == Risk::Imbalance);
             collection.search.accepts_spare = shortage_age >= Some(self.get_spare_delay());
             collection.search.awaits_storage = step.purpose == Purpose::Rebalance
                 && backoff.is_none_or(|backoff| context.now < backoff.first_end_time + self.get_mover_timeout());

@@ -50,7 +50,7 @@ fn get_slot_count(risk: Risk) -> usize {
     match risk {
         Risk::SingleCopy | Risk::MissingCopy | Risk::Handover => MAX_SLOT_COUNT,
         Risk::WeakHolders => 4,
-        Risk::SurplusPin | Risk::None => 2,
+        Risk::SurplusPin | Risk::None | Risk::Imbalance => 2,
     }
 }
 

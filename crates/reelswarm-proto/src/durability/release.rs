@@ -150,24 +150,35 @@ impl Durability {
     pub(super) fn advance_rebalance(&mut self, collection: &mut Collection, context: Context) -> bool {
         let (file_id, copy_count) = (collection.file_id, collection.required_copy_count);
         let is_complete = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete());
-        let is_surplus = |others: &[DeviceId]| {
-            is_pin_surplus(file_id, context.device_id, copy_count, is_complete, others, context.planner)
+        let (successor_id, planner) = (collection.successor_id, context.planner);
+        let is_surplus = |others: &[DeviceId]| match successor_id {
+            None => is_pin_surplus(file_id, context.device_id, copy_count, is_complete, others, planner),
+            Some(successor_id) => {
+                let remaining_ids = Vec::from_iter(others.iter().copied().filter(|&id| id != successor_id));
+                others.contains(&successor_id)
+                    && planner.count_machines(others) >= copy_count
+                    && planner.can_replace_holder(successor_id, context.device_id, &remaining_ids)
+            }
         };
         let mut holders = self.list_present_pinners(file_id, context);
         if !collection.is_releasing {
             holders.extend(collection.tally_receipts(context).pinning_devices);
             holders.sort();
             holders.dedup();
-            self.meet_demand(
-                collection,
-                &Demand { replica_count: 0, needs_receipts: false, holders: &holders },
-                context,
-            );
-            if collection.has_replicas() || collection.contacts.values().any(Contact::is_awaiting_reply) {
-                return false;
-            }
-            if !is_surplus(&holders) {
-                return !collection.search.is_running() || collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
+            if let Some(successor_id) = successor_id {
+                let has_pin = collection.poll_successor(successor_id, &holders, &mut self.outputs, context);
+                if has_pin != Some(true) {
+                    return has_pin.is_some();
+                }
+            } else {
+                let demand = Demand { replica_count: 0, needs_receipts: false, holders: &holders };
+                self.meet_demand(collection, &demand, context);
+                if collection.has_replicas() || collection.contacts.values().any(Contact::is_awaiting_reply) {
+                    return false;
+                }
+                if !is_surplus(&holders) {
+                    return !collection.search.is_running() || collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
+                }
             }
             collection.is_releasing = true;
             // This device may have confirmed its pin since the last nonce was drawn.

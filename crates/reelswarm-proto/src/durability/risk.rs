@@ -34,6 +34,8 @@ pub(super) enum Risk {
     SurplusPin,
     /// A pin would cover a further site elsewhere.
     None,
+    /// Nothing is, but another storage device has more room for this one's pin.
+    Imbalance,
 }
 
 /// What a device that has a pin knows about the file.

@@ -191,7 +191,7 @@ impl Collection {
         has_every_answer.then_some(is_repairing)
     }
 
-    fn cancel_stalled_replicas(&mut self, outputs: &mut Vec<Output>, now: Duration) {
+    pub fn cancel_stalled_replicas(&mut self, outputs: &mut Vec<Output>, now: Duration) {
         let is_stalled = |contact: &Contact| contact.is_replica() && contact.is_stalled(self.size_bytes, now);
         let mut stalled: Vec<_> = self.contacts.iter().filter(|(_, contact)| is_stalled(contact)).collect();
         stalled.sort_by_key(|(_, contact)| (contact.is_unreachable, Reverse(contact.completed_bytes)));

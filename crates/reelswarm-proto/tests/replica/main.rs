@@ -2,6 +2,7 @@
 
 mod absence;
 mod availability;
+mod balancing;
 mod churn;
 mod cluster;
 mod delayed_frees;

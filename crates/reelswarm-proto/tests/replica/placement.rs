@@ -20,7 +20,7 @@ fn is_single_site(cluster: &Cluster, file_id: FileId) -> bool {
     cluster.get_replica(0).list_weakly_held_files(&[file_id]).iter().any(|file| file.is_single_site)
 }
 
-fn create_cluster(sites: &str, storage_indices: &[usize], rng_seed: u64) -> Cluster {
+pub fn create_cluster(sites: &str, storage_indices: &[usize], rng_seed: u64) -> Cluster {
     let mut cluster = Cluster::new(sites, rng_seed);
     cluster.reconfigure_nodes(storage_indices.iter().copied(), |node| node.info.is_storage = true);
     cluster

@@ -236,6 +236,10 @@ impl CopyTable {
         self.totals.iter_transferring_ids().map(move |file_id| (file_id, is_user_fetch(file_id)))
     }
 
+    pub(super) fn get_mean_pin_bytes(&self) -> u64 {
+        self.totals.get_mean_pin_bytes()
+    }
+
     pub(super) fn get_store_usage(&self) -> StoreUsage {
         StoreUsage { pinned_bytes: self.totals.pinned_bytes(), capacity_bytes: self.ledger.get_admission_limit() }
     }

@@ -33,6 +33,10 @@ impl CopyTotals {
         self.pinned_bytes
     }
 
+    pub fn get_mean_pin_bytes(&self) -> u64 {
+        self.pinned_bytes / self.pinned_sizes.len().max(1) as u64
+    }
+
     pub fn iter_transferring_ids(&self) -> impl Iterator<Item = FileId> {
         self.transferring_ids.iter().copied()
     }
