@@ -78,8 +78,8 @@ def encode_attributes(inode):
 
 def check_repair(world, drive, store_path):
     ana = world.add("ana", machine="ana")
-    ben = world.add("ben", machine="ben", store_directory=store_path, site="rome")
-    cleo = world.add("cleo", machine="cleo")
+    ben = world.add("ben", machine="ben", store_directory=store_path)
+    cleo = world.add("cleo", machine="cleo", site="rome")
     assert world.converge()
     file_id = ana.share(size=32 * lib.MB, saved=120)
     copy_path = f"{store_path}/{file_id}.copy"
