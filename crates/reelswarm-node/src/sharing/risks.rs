@@ -18,7 +18,9 @@ impl Shares {
     pub fn report_copy_risks(&self) -> RiskReport {
         let (file_ids, mut files) = (list_file_ids(&self.replica, |state| state == FileState::Live), Vec::new());
         self.replica.read_in_batches(&file_ids, |replica, file_ids| {
-            files.extend(replica.list_weakly_held_files(file_ids).into_iter().map(|file| add_private_name(replica, file)));
+            files.extend(
+                replica.list_weakly_held_files(file_ids).into_iter().map(|file| add_private_name(replica, file)),
+            );
         });
         files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
         let (files, single_site_files): (Vec<_>, Vec<_>) =

@@ -148,6 +148,7 @@ impl Durability {
             link: context.link,
             usage: self.get_store_usage(),
             has_every_piece: self.copies.get_copy(file_id).is_some_and(|copy| copy.has_every_piece()),
+            has_recent_read: self.copies.has_read_since(file_id, self.get_min_read_time(context.now)),
             is_repairing: self.is_repairing(context.now),
             ..DeviceReport::default()
         };

@@ -189,9 +189,13 @@ impl Durability {
         }
     }
 
+    /// Returns the earliest start of a read on which a rebalancing may rely.
+    pub(super) fn get_min_read_time(&self, now: Duration) -> Duration {
+        now.saturating_sub(MAX_REBALANCE_READ_AGE).max(self.last_unready_time)
+    }
+
     fn ensure_verified(&mut self, file_id: FileId, request: &OpenRequest, now: Duration) -> bool {
-        let min_read_time = now.saturating_sub(MAX_REBALANCE_READ_AGE).max(self.last_unready_time);
-        self.copies.ensure_verified(file_id, request.get_requirement(min_read_time), now)
+        self.copies.ensure_verified(file_id, request.get_requirement(self.get_min_read_time(now)), now)
     }
 
     fn refuse_request(&mut self, file_id: FileId, peer: DeviceId, nonce: Nonce, refusal: Refusal) {

@@ -165,6 +165,8 @@ pub struct DeviceReport {
     pub usage: StoreUsage,
     /// The sender has the ciphertext or an output.
     pub has_every_piece: bool,
+    /// It has read its copy so recently that it would answer the `Reread` of a rebalancing without another read.
+    pub has_recent_read: bool,
     /// It is replacing lost pins, so moves should leave its link alone.
     pub is_repairing: bool,
     /// The other files that it fetches for its user. Their pieces take precedence over those of a replica.

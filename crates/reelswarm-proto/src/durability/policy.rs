@@ -42,6 +42,9 @@ const MAX_SPARE_DELAY: Duration = Duration::from_mins(5);
 /// A spare pin waits for this fraction of the absence delay, 12 hours by default, if an absent holder would make it
 /// surplus. Most partitions end sooner, and the file is protected again before a failure that follows a day later.
 const RETURN_DELAY_DIVISOR: u32 = 6;
+/// A move waits for such a return for at most this many absence delays of a storage device, 6 hours by default. An outage
+/// of one then costs a copy in the LAN for each of its files, and none across sites.
+const MOVE_RETURN_DELAY_FACTOR: u32 = 6;
 /// Another holder makes a move to a storage device after this fraction of the absence delay, 6 hours by default.
 /// A move waits for a busy storage device for as long.
 const MOVER_TIMEOUT_DIVISOR: u32 = 12;
@@ -259,7 +262,9 @@ impl Durability {
         let repair_counts =
             previous_step.and_then(|(step, _)| get_repair_count(step)).zip(step.and_then(get_repair_count));
         let has_lost_pin = repair_counts.is_some_and(|(previous_count, count)| count < previous_count);
-        if is_new_shortage || has_lost_pin || (step.is_none() && !facts.should_release) {
+        let is_surplus = |step: Step| step.role == Role::Surplus;
+        let is_new_surplus = step.is_some_and(is_surplus) && !previous_step.is_some_and(|(step, _)| is_surplus(step));
+        if is_new_shortage || has_lost_pin || is_new_surplus || (step.is_none() && !facts.should_release) {
             plan.reset_backoff();
         }
         let previous_purpose = previous_step.map(|(previous, _)| previous.purpose);
@@ -268,10 +273,18 @@ impl Durability {
         let start_time = previous_step.filter(|_| is_continued && !is_new_shortage).map_or(now, |(_, time)| time);
         plan.step = step.map(|step| (step, start_time));
 
+        let max_move_delay = self
+            .settings
+            .storage_absence_delay
+            .saturating_mul(MOVE_RETURN_DELAY_FACTOR)
+            .min(self.settings.absence_delay);
         let due_step = step.filter(|&step| {
-            let due_time = plan
-                .get_due_time(step, start_time)
-                .max(plan.spare_time.filter(|_| step.adds_only_spare()).unwrap_or_default());
+            let return_time = match step.role {
+                _ if step.adds_only_spare() => plan.spare_time,
+                Role::Mover => plan.spare_time.min(plan.shortage_time.map(|time| time + max_move_delay)),
+                _ => None,
+            };
+            let due_time = plan.get_due_time(step, start_time).max(return_time.unwrap_or_default());
             if now < due_time {
                 self.timers.schedule_timer(file_id, due_time);
             }
@@ -387,6 +400,11 @@ impl Durability {
         // The search of a repair can outlast any exclusion.
         if !collection.has_replicas() {
             collection.search.excluded_ids = self.refusals.list_excluded_devices(collection, context.now);
+            if collection.search.is_optional {
+                // A better candidate is awaited for seconds.
+                let absent_ids = context.planner.iter_storage_devices().filter(|&id| self.detector.is_absent(id));
+                collection.search.excluded_ids.extend(absent_ids);
+            }
         }
         let (purpose, now) = (collection.purpose, context.now);
         let is_finished = match purpose {
@@ -421,7 +439,8 @@ impl Durability {
             let is_postponed = collection.search.is_postponed;
             self.end_collection(file_id, plan);
             let backoff = self.extend_backoff(purpose, plan.get_backoff(purpose), max_delay, now);
-            plan.backoff = Some(Backoff { is_postponed, ..backoff });
+            let attempt_count = if is_postponed { 1 } else { backoff.attempt_count };
+            plan.backoff = Some(Backoff { is_postponed, attempt_count, ..backoff });
             self.mark_file(file_id);
         } else {
             let mut holders = self.list_present_pinners(file_id, context);

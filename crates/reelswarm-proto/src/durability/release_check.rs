@@ -51,12 +51,17 @@ impl Collection {
         if self.contacts.values().any(|contact| contact.is_reread_expected(size_bytes, now)) {
             return;
         }
-        // A copy that this collection has placed was never read. On a storage device it stays, so its read is worth most.
-        // Otherwise the order is the same for each release, which therefore tends to choose a copy that has been read.
+        // Without a recent read, the order is the same for each release, so that several share one.
+        let has_recent_read = |device_id| {
+            self.contacts
+                .get(&device_id)
+                .and_then(|contact| contact.report)
+                .is_some_and(|report| report.has_recent_read)
+        };
         let is_new = |device_id| self.contacts.get(&device_id).is_some_and(|contact| contact.selection_count > 0);
         let holder = holders.iter().max_by_key(|&&device_id| {
-            let is_storage = context.is_storage(device_id);
-            (is_storage, is_new(device_id) == is_storage, Reverse(compute_affinity(file_id, device_id)))
+            let is_free = self.purpose == Purpose::Rebalance && (has_recent_read(device_id) || is_new(device_id));
+            (is_free, context.is_storage(device_id), Reverse(compute_affinity(file_id, device_id)))
         });
         if let Some(contact) = holder.and_then(|device_id| self.contacts.get_mut(device_id)) {
             contact.request_reread(now);

@@ -18,16 +18,20 @@ const SLOW_RATE_FRACTION: f64 = 0.5;
 const MAX_REMAINING_TIME_FRACTION: f64 = 0.75;
 /// A replica that finishes sooner is not challenged.
 const MIN_REMAINING_SECONDS: f64 = 10.0;
-/// A challenger's first rate includes its connection setup, so it is judged by the second one.
-const MIN_TRIAL_DURATION: Duration = RATE_WINDOW.saturating_mul(2).saturating_add(Duration::from_secs(1));
+/// A challenger is judged once it has a rate, or after this time. It wins with a lead of as long.
+const JUDGEMENT_TIMEOUT: Duration = RATE_WINDOW.saturating_mul(2);
+/// A challenger may be as slow as the incumbent by chance. After this many trials, the sharer is taken for the limit.
+const MAX_BLIND_TRIAL_COUNT: u32 = 3;
+const MIN_PAUSE: Duration = Duration::from_secs(2);
 /// A trial that has found no challenger in this time ends.
 const CHALLENGER_SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct ReplicaTrial {
     running: Option<RunningTrial>,
-    /// The highest rate of a replica since the last trial, in bytes per second. `None` before the first one.
-    peak_rate: Option<f64>,
+    /// The highest rate of a replica since the last trial, in bytes per second.
+    peak_rate: f64,
+    trial_count: u32,
     /// The pause after each trial is twice the previous one.
     pause: Duration,
     next_start_time: Duration,
@@ -55,8 +59,9 @@ impl ReplicaTrial {
     }
 
     fn end_trial(&mut self, now: Duration) {
-        self.pause = (2 * self.pause).max(MIN_TRIAL_DURATION);
-        (self.running, self.peak_rate, self.next_start_time) = (None, Some(0.0), now + self.pause);
+        self.pause = (2 * self.pause).max(MIN_PAUSE);
+        self.trial_count += 1;
+        (self.running, self.peak_rate, self.next_start_time) = (None, 0.0, now + self.pause);
     }
 }
 
@@ -82,10 +87,10 @@ impl Collection {
         let [incumbent_seconds, challenger_seconds] =
             [incumbent, challenger].map(|contact| contact.estimate_remaining_seconds(self.size_bytes));
         // Two replicas that the sharer limits report their progress at different times, which is no lead.
-        let margin_bytes = incumbent.rate.unwrap_or(0.0) * MIN_TRIAL_DURATION.as_secs_f64();
+        let margin_bytes = incumbent.rate.unwrap_or(0.0) * JUDGEMENT_TIMEOUT.as_secs_f64();
         let loser_id = if challenger.completed_bytes > incumbent.completed_bytes + margin_bytes as u64 {
             incumbent_id
-        } else if now >= selection_time + MIN_TRIAL_DURATION
+        } else if (challenger.rate.is_some() || now >= selection_time + JUDGEMENT_TIMEOUT)
             && challenger_seconds >= MAX_REMAINING_TIME_FRACTION * incumbent_seconds
         {
             challenger_id
@@ -105,14 +110,15 @@ impl Collection {
             .max_by(|left, right| get_seconds(left.1).total_cmp(&get_seconds(right.1)));
         let Some((incumbent_id, incumbent, rate)) = slowest else { return };
         let trial = &mut self.trial;
-        trial.peak_rate = trial.peak_rate.map(|peak_rate| peak_rate.max(rate));
+        trial.peak_rate = trial.peak_rate.max(rate);
         if get_seconds(incumbent) < MIN_REMAINING_SECONDS {
             return;
         }
         let possible_rate = context.link.estimate_possible_rate().to_rate();
         let model = CostModel { file_id, size_bytes, sources: &[], context };
         let is_throttled = model.compute_cost(incumbent_id, incumbent.report.unwrap_or_default()).is_throttled;
-        let expected_rate = trial.peak_rate.filter(|_| !is_throttled).unwrap_or(possible_rate);
+        let expected_rate =
+            if is_throttled || trial.trial_count < MAX_BLIND_TRIAL_COUNT { possible_rate } else { trial.peak_rate };
         let is_slow = now >= trial.next_start_time
             && rate < SLOW_RATE_FRACTION * expected_rate
             && size_bytes as f64 / expected_rate < MAX_REMAINING_TIME_FRACTION * get_seconds(incumbent);

@@ -110,9 +110,9 @@ fn replica_that_proves_slow_is_replaced() {
 }
 
 #[test]
-fn slow_sharer_costs_one_short_trial_and_a_fast_one_none() {
-    for (bytes_per_second, expected_fetch_count) in [(30_000_000, 2), (100_000_000, 1)] {
-        let mut cluster = create_cluster("aaaab", &[1], 7);
+fn slow_sharer_costs_three_short_trials_and_a_fast_one_none() {
+    for (bytes_per_second, expected_fetch_count) in [(30_000_000, 4), (100_000_000, 1)] {
+        let mut cluster = create_cluster("aaaaaab", &[1], 7);
         cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = bytes_per_second);
         let (file_id, _) = time_save_on_node_1(&mut cluster);
         assert_eq!(cluster.list_pinners(file_id), [0, 1]);

@@ -512,6 +512,10 @@ impl CopyTable {
         false
     }
 
+    pub(super) fn has_read_since(&self, file_id: FileId, time: Duration) -> bool {
+        self.get_copy(file_id).is_some_and(|copy| Requirement::ReadSince(time).is_met(copy, time))
+    }
+
     /// Whether a reread of `file_id` would find no room in the queue.
     pub(super) fn is_reread_refused(&self, file_id: FileId) -> bool {
         self.verification_queue.is_full() && !self.verification_queue.has_read(file_id)
