@@ -254,6 +254,15 @@ impl PlacementPlanner {
         if has_two_storage_members { required_count } else { required_count.max(SPARE_COPY_COUNT) }
     }
 
+    /// Whether no device could outrank one of `holders`, or add a spare pin. It spares most idle files the planning.
+    pub(super) fn is_best_set(&self, holders: &[DeviceId]) -> bool {
+        self.compute_target_count(0, holders) == 0
+            && (0..holders.len()).all(|index| {
+                let rank = self.rank_location(holders[index], &holders[..index]);
+                rank.adds_machine && rank.is_storage && (rank.adds_site || !self.has_several_sites)
+            })
+    }
+
     /// Whether `holders` would be a better set with `candidate_id` instead of one of them, or gain a second site.
     pub(super) fn improves_holders(&self, candidate_id: DeviceId, holders: &[DeviceId]) -> bool {
         let rank = self.rank_location(candidate_id, holders);

@@ -130,7 +130,7 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
         let role = if predecessor_count > 0 { Role::Backup } else { Role::Keeper };
         return Some(Step { delay, role, ..Step::new(Purpose::Repair, risk, copy_count) });
     }
-    if facts.should_release {
+    if facts.should_release || (holders.len() == required_count && planner.is_best_set(&holders)) {
         return None;
     }
     let candidates = Vec::from_iter(facts.candidates.iter().copied().filter(|id| !holders.contains(id)));
