@@ -20,3 +20,7 @@ class SealTests(CheckerTestCase):
                 "interrupted_seal", 0, self.history.time, expected_states=[expected_state], **details
             )
             self.assert_failed_checks(*([] if is_valid else ["resumed_shares"]))
+
+    def test_run_without_resumed_shares_is_no_evidence(self) -> None:
+        self.history.events[0].details["scenario"] = "seals"
+        self.assert_failed_checks("seal_coverage")
