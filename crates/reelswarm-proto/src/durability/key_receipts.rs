@@ -23,7 +23,8 @@ impl Collection {
             return;
         }
         let is_key_holder = |&device_id: &DeviceId| {
-            log.is_in_audience(audience, device_id)
+            device_id != context.device_id
+                && log.is_in_audience(audience, device_id)
                 && log.may_receive_keys(device_id)
                 && context.planner.rank_location(device_id, &[context.device_id]).adds_machine
         };
