@@ -34,6 +34,11 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
+    /// Whether it founds a member named `name`.
+    pub fn is_founding(&self, name: &str) -> bool {
+        self.suffixed_name.as_deref().and_then(|text| text.strip_suffix(UNCONFIRMED_SUFFIX)) == Some(name)
+    }
+
     pub fn get_targets(&self) -> [RemovalTarget; 2] {
         [RemovalTarget::Device(self.device_id), RemovalTarget::Member(self.member_id)]
     }

@@ -197,6 +197,22 @@ impl Log {
         })
     }
 
+    /// Returns the member named `name` that `inviter` has founded with `token_id`, also if it was removed since.
+    pub fn find_invited_member(&self, inviter: DeviceId, name: &str, token_id: TokenId) -> Option<MemberId> {
+        let admissions = self.membership.iter_devices().map(|(admission, _)| admission);
+        let mut candidates = admissions.filter(|admission| admission.inviter == inviter && admission.is_founding(name));
+        candidates.find_map(|admission| match admission.entry.decode_payload()? {
+            Payload::Admit(admit) if admit.token_id == Some(token_id) => Some(admission.member_id),
+            _ => None,
+        })
+    }
+
+    /// Returns the current devices of `member_id`.
+    pub fn list_member_devices(&self, member_id: MemberId) -> Vec<DeviceId> {
+        let admissions = self.membership.iter_devices().filter(|(admission, _)| admission.member_id == member_id);
+        admissions.filter_map(|(admission, is_current)| is_current.then_some(admission.device_id)).collect()
+    }
+
     fn iter_current_admissions(&self) -> impl Iterator<Item = &Admission> {
         self.membership.iter_devices().filter_map(|(admission, is_current)| is_current.then_some(admission))
     }

@@ -7,6 +7,12 @@ use unicode_normalization::UnicodeNormalization;
 /// 48 bits: among 50,000 files, the probability that any two abbreviations are equal is 4 in a million.
 const ABBREVIATED_ID_LENGTH: usize = 12;
 
+/// Decodes UTF-8, or what a byte order mark names. Also returns whether any bytes were invalid.
+pub fn decode_text(bytes: &[u8]) -> (String, bool) {
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(bytes);
+    (text.into_owned(), has_errors)
+}
+
 /// Maps strings that differ only in case or Unicode normalization to one string.
 pub(crate) fn fold_text(text: &str) -> String {
     if text.is_ascii() {

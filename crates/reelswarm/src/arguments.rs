@@ -10,8 +10,8 @@ use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{
-    AutomationCommand, DeliveryArguments, DevicesArguments, KeyStorageArguments, KeysCommand, ProjectCommand,
-    RecipientArguments, SendArguments, ServiceManager, SiteCommand,
+    AutomationCommand, DeliveryArguments, DevicesArguments, EnrollmentCommand, KeyStorageArguments, KeysCommand,
+    ProjectCommand, RecipientArguments, SendArguments, ServiceManager, SiteCommand,
 };
 
 const HELP_FOOTER: &str = "\
@@ -88,7 +88,12 @@ pub enum Command {
     /// Diagnose the configuration, the daemon, the network and the disk
     Doctor,
     /// Print a service definition that runs the daemon on this data directory
-    Service { manager: ServiceManager },
+    Service {
+        manager: ServiceManager,
+        /// For device management: run for every user, in that user's default data directory, and enrol there
+        #[arg(long)]
+        all_users: bool,
+    },
     /// Print the completion script for a shell
     Completions { shell: clap_complete::Shell },
     /// Print the man page
@@ -190,6 +195,11 @@ pub enum ClientCommand {
     Invitations {
         #[command(subcommand)]
         command: Option<InvitationsCommand>,
+    },
+    /// List or approve the machines that ask to join as yours
+    Enrollment {
+        #[command(subcommand)]
+        command: Option<EnrollmentCommand>,
     },
     /// Permanently remove a member or a device
     Remove(RemoveArguments),
@@ -346,6 +356,11 @@ pub struct NetworkArguments {
 
 #[derive(Args)]
 pub struct DaemonArguments {
+    /// Without a device, join with the token in this file, then delete it [default: enrollment-token in the data directory]
+    #[arg(long, value_name = "PATH")]
+    pub enrollment_file: Option<Option<PathBuf>>,
+    #[command(flatten)]
+    pub keys: KeyStorageArguments,
     /// One of off, error, warn, info, debug and trace
     #[arg(long, env = "REELSWARM_LOG", value_name = "LEVEL", default_value = "info")]
     pub log_level: LevelFilter,
@@ -508,6 +523,9 @@ pub struct InviteArguments {
     /// Invite every member in a text file with one name per line, and print the tokens as CSV
     #[arg(long, value_name = "PATH", conflicts_with_all = ["member", "admin", "device"])]
     pub from_file: Option<PathBuf>,
+    /// Let this many machines of each member enrol with its token, through `daemon --enrollment-file`
+    #[arg(long, value_name = "N", conflicts_with_all = ["admin", "device"])]
+    pub device_count: Option<u32>,
     /// Make the new member an admin; needs the root key
     #[arg(long)]
     pub admin: bool,

@@ -35,6 +35,7 @@ const MAX_SMALL_GROUP_DEVICE_COUNT: usize = 12;
 
 impl Admission {
     pub(crate) fn add_handlers(&self, router: &mut RpcRouter) {
+        self.add_enrollment_handlers(router);
         router.add_handler(self, Self::answer_join);
         router.add_handler(self, async |this, _, request: FindSite| this.find_site(request));
         router.add_handler(self, async |this, peer, Present(entries)| this.accept_credentials(peer, entries).await);
@@ -59,7 +60,7 @@ impl Admission {
         Ok(addresses.into_iter().find_map(|address| sites.find_site(address)).map(str::to_owned))
     }
 
-    fn select_join_contacts(&self, joiner: DeviceId, site: &str) -> EntryList {
+    pub(super) fn select_join_contacts(&self, joiner: DeviceId, site: &str) -> EntryList {
         self.replica.read_replica(|replica| {
             let selector = ContactSelector::new(replica.log(), joiner);
             let is_small_group = replica.log().current_device_count() <= MAX_SMALL_GROUP_DEVICE_COUNT;

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::data_directory::Record;
 use crate::error::{ErrorKind, NodeError};
-use crate::rpc::TokenSecret;
-use crate::transport::GatewayAccess;
+use crate::rpc::{TokenSecret, Voucher};
+use crate::transport::{Gateway, GatewayAccess};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Token {
     pub group_id: GroupId,
     /// The joiner reveals `secret` only to a TLS peer that proves this key.
@@ -20,9 +20,34 @@ pub(crate) struct Token {
     pub secret: TokenSecret,
     #[serde(default, skip_serializing_if = "Appended::is_absent")]
     pub gateway_access: Appended<Option<GatewayAccess>>,
+    #[serde(default, skip_serializing_if = "Appended::is_absent")]
+    pub enrollment: Appended<Option<TokenEnrollment>>,
+}
+
+/// The part of a token with which several machines enrol by themselves.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TokenEnrollment {
+    pub voucher: Voucher,
+    /// Devices that know the present addresses of the inviter and of the member's devices.
+    pub contacts: Vec<Gateway>,
 }
 
 impl Token {
+    pub fn get_enrollment(&self) -> Option<&TokenEnrollment> {
+        self.enrollment.0.as_ref()?.as_ref()
+    }
+
+    /// Omits contacts until the text decodes, which it does not if long DNS names make it exceed its limit.
+    pub fn encode_within_limit(mut self) -> String {
+        loop {
+            let text = self.encode_text();
+            let contacts = self.enrollment.0.iter_mut().flatten().map(|enrollment| &mut enrollment.contacts).next();
+            if Self::decode_text(&text).is_ok() || contacts.and_then(Vec::pop).is_none() {
+                return text;
+            }
+        }
+    }
+
     pub fn get_gateway_access(&self) -> Option<&GatewayAccess> {
         self.gateway_access.0.as_ref()?.as_ref()
     }
@@ -41,23 +66,27 @@ impl Record for Token {
 }
 
 #[cfg(test)]
-mod tests {
-    use reelswarm_log::Role;
+impl Token {
+    pub fn build_sample(secret: TokenSecret) -> Self {
+        Self {
+            group_id: GroupId::from_bytes([3; 32]),
+            inviter: DeviceId::from_bytes([1; 32]),
+            inviter_addresses: vec!["127.0.0.1:7400".into()],
+            invitation: Invitation::Member { name: "ben".into(), role: reelswarm_log::Role::Regular },
+            secret,
+            gateway_access: Appended(Some(None)),
+            enrollment: Appended(Some(None)),
+        }
+    }
+}
 
+#[cfg(test)]
+mod tests {
     use super::*;
     use crate::data_directory::fuzz_record;
 
     #[test]
     fn corrupt_token_is_refused() {
-        let (group_id, inviter, secret) = (GroupId::from_bytes([3; 32]), DeviceId::from_bytes([1; 32]), [4; 16]);
-        let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
-        fuzz_record(&Token {
-            group_id,
-            inviter,
-            inviter_addresses: vec!["127.0.0.1:7400".into()],
-            invitation,
-            secret,
-            gateway_access: Appended(Some(None)),
-        });
+        fuzz_record(&Token::build_sample([4; 16]));
     }
 }

@@ -17,7 +17,7 @@ use super::routes::{ApiRequest, ISOLATED_HEADER, OFFLINE_HEADER};
 use super::socket::connect_socket;
 use super::ticket::PublicationTicket;
 use super::version::{BUILD_VERSION, DaemonVersion, VERSION_PATH};
-use crate::data_directory::{DataDirectory, find_keychain_wait};
+use crate::data_directory::{DataDirectory, find_daemon_wait};
 use crate::error::{ErrorKind, NodeError};
 
 /// What every build without the route `VERSION_PATH` prints as its version.
@@ -74,8 +74,8 @@ impl Client {
         let path = self.directory.path().display();
         match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset => {
-                if let Some(reason) = find_keychain_wait(&self.directory) {
-                    let message = format!("the daemon of {path} is waiting for the keychain: {reason}");
+                if let Some(reason) = find_daemon_wait(&self.directory) {
+                    let message = format!("the daemon of {path} is waiting {reason}");
                     return NodeError::new(ErrorKind::DaemonNotRunning, message);
                 }
                 let correction = if self.directory.identity_path().exists() {

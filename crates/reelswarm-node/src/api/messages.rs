@@ -310,6 +310,8 @@ pub struct ListMembers {}
 #[serde(deny_unknown_fields)]
 pub struct CreateInvitation {
     pub invitee: Invitee,
+    /// For a member: the machines that may enrol with the token.
+    pub device_count: Option<u32>,
     pub lifetime_seconds: Option<Seconds>,
     /// The file of the root key, if the data directory does not have it.
     pub root_key_path: Option<LocalPath>,

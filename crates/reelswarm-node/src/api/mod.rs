@@ -6,6 +6,7 @@
 mod client;
 mod context;
 pub mod delivery_messages;
+pub mod enrollment_messages;
 mod file_stream;
 pub mod fleet_messages;
 mod handlers;

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::Services;
 use super::context::RequestContext;
 use super::delivery_messages::{Delivery, GetDelivery, SendFile};
+use super::enrollment_messages::{ApproveMachines, ListWaitingMachines, MachineList};
 use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
-    automation, delivery, diagnosis, fetching, fleet, membership, own_files, projects, queries, reading, reports,
-    sharing, sites, storage, web_page,
+    automation, delivery, diagnosis, enrollment, fetching, fleet, membership, own_files, projects, queries, reading,
+    reports, sharing, sites, storage, web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
@@ -136,6 +137,8 @@ define_routes! {
     POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation, BestEffort;
     GET  "/v1/invitations"   ListInvitations  => InvitationList,            membership::list_invitations, Local;
     POST "/v1/invitations/revoke" RevokeInvitation => UnusedInvitation,     membership::revoke_invitation, Local;
+    GET  "/v1/enrollment"    ListWaitingMachines => MachineList,            enrollment::list_machines, Local;
+    POST "/v1/enrollment/approve" ApproveMachines => Change<MachineList>,   enrollment::approve_machines, BestEffort;
     POST "/v1/remove"        RemoveMember     => Change<RemovalPlan>,       membership::remove_member, BestEffort;
     POST "/v1/remove/preview" PreviewRemoval  => RemovalPlan,               membership::preview_removal, BestEffort;
     POST "/v1/unanswered-files"     ListUnansweredFiles => FileList<UnansweredFile>, membership::list_unanswered_files, Local;

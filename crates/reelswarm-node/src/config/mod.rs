@@ -19,6 +19,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 use reelswarm_log::{DeviceInfo, InboundAccess, MAX_LABEL_BYTES, Sites};
 use reelswarm_proto::replica::{DeviceName, Settings};
+use reelswarm_store::allow_missing;
 use serde::{Deserialize, Deserializer};
 
 pub use self::address::{AdvertisedAddress, DEFAULT_PORT, Listen};
@@ -28,7 +29,7 @@ use self::rule_checks::check_distinct_rules;
 pub(crate) use self::rule_checks::{RuleDefinition, check_directories, compute_rule_id};
 pub use self::rules::{Label, Subscription, Watch};
 pub use self::scrub_rate::ScrubRate;
-use crate::data_directory::{DataDirectory, check_store_volume, describe_io_error};
+use crate::data_directory::{DataDirectory, check_store_volume, describe_io_error, read_optional_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::network::find_local_address;
 use crate::quantity::{self, deserialize_text};
@@ -55,7 +56,8 @@ pub enum StorageRole {
 pub struct Config {
     /// A file without it has version 1.
     format_version: Option<i64>,
-    #[serde(deserialize_with = "deserialize_site")]
+    /// Empty only before an enrolment has selected it.
+    #[serde(default, deserialize_with = "deserialize_site")]
     pub site: String,
     #[serde(default, deserialize_with = "deserialize_device_name")]
     pub device_name: Option<String>,
@@ -127,9 +129,27 @@ impl Config {
     /// Reads the configuration of `directory`. An error names the file, the line and the value.
     pub fn load(directory: &DataDirectory) -> Result<Self, NodeError> {
         let path = directory.config_path();
-        let text = fs::read_to_string(&path).map_err(describe_io_error("read", &path))?;
+        let mut config =
+            Self::check_text(directory, &fs::read_to_string(&path).map_err(describe_io_error("read", &path))?)?;
+        if config.site.is_empty() {
+            let site = read_optional_file(&directory.enrolled_site_path())?.unwrap_or_default();
+            let describe_error = |_| NodeError::other(format!("{}: missing field `site`", path.display()));
+            config.site = parse_site_name(&String::from_utf8_lossy(&site)).map_err(describe_error)?;
+        }
+        Ok(config)
+    }
+
+    /// As [`Self::load`], before the device has joined. The file and its `site` may be missing.
+    pub(crate) fn load_deployed(directory: &DataDirectory) -> Result<Self, NodeError> {
+        let path = directory.config_path();
+        let text = allow_missing(fs::read_to_string(&path)).map_err(describe_io_error("read", &path))?;
+        Self::check_text(directory, &text.unwrap_or_default())
+    }
+
+    fn check_text(directory: &DataDirectory, text: &str) -> Result<Self, NodeError> {
+        let path = directory.config_path();
         let config =
-            Self::parse_text(&text).map_err(|reason| NodeError::other(format!("{}: {reason}", path.display())))?;
+            Self::parse_text(text).map_err(|reason| NodeError::other(format!("{}: {reason}", path.display())))?;
         if let (Some(listen), Some(port)) = (config.listen, config.port.map(u16::from))
             && listen.port() != port
         {

@@ -5,6 +5,7 @@ mod components;
 mod idle_sleep;
 mod listeners;
 mod network_settings;
+mod startup_signals;
 mod stored_state;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::components::Components;
 use self::network_settings::NetworkSettings;
+use self::startup_signals::StartupSignals;
 use crate::api::{self};
 use crate::automation::compact_watch_states;
 use crate::config::Config;
@@ -37,7 +39,10 @@ const DESCRIPTOR_LIMIT: u64 = 10_240;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs the node in the foreground until SIGTERM or SIGINT. SIGHUP reloads the configuration.
-pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
+/// `enroll` runs first, and may block until `directory` holds a device.
+pub fn run_daemon(directory: &DataDirectory, enroll: impl FnOnce() -> Result<(), NodeError>) -> Result<(), NodeError> {
+    let startup_signals = StartupSignals::install().map_err(NodeError::other)?;
+    enroll()?;
     // A directory that holds no device must not get a lock file.
     StoredIdentity::load(directory)?;
     let _lock = directory.lock()?;
@@ -51,7 +56,7 @@ pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
     let worker_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKER_COUNT);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build();
     let runtime = runtime.map_err(|error| NodeError::other(format!("cannot start the runtime: {error}")))?;
-    let result = runtime.block_on(run_node(directory, &identity, &config));
+    let result = runtime.block_on(run_node(directory, &identity, &config, startup_signals));
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     if result.is_ok()
         && let Err(error) = compact_watch_states(directory)
@@ -61,10 +66,16 @@ pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
     result
 }
 
-async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: &Config) -> Result<(), NodeError> {
+async fn run_node(
+    directory: &DataDirectory,
+    identity: &DeviceIdentity,
+    config: &Config,
+    startup_signals: StartupSignals,
+) -> Result<(), NodeError> {
     let mut terminate_signal = signal(SignalKind::terminate()).map_err(NodeError::other)?;
     let mut interrupt_signal = signal(SignalKind::interrupt()).map_err(NodeError::other)?;
     let reload_signal = signal(SignalKind::hangup()).map_err(NodeError::other)?;
+    drop(startup_signals);
 
     let (components, link_events, requests) = Components::open(directory, identity, config)?;
     let (config_sender, reloaded_config) = watch::channel(config.clone());

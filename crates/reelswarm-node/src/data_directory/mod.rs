@@ -3,11 +3,11 @@
 //! `docs/formats/data-directory.md` specifies the contents.
 
 mod contacts;
+mod daemon_wait;
 mod damaged_records;
 mod identity;
 mod json_record;
 mod keychain;
-mod keychain_wait;
 mod record;
 mod restore;
 mod root_key;
@@ -23,13 +23,13 @@ use std::path::{Path, PathBuf};
 use reelswarm_store::{allow_missing, create_file, replace_file, sync_parent_directory};
 
 pub(crate) use self::contacts::{ContactSelector, EntryList, list_credentials, load_contacts, save_contacts};
+pub(crate) use self::daemon_wait::{WaitNotice, find_daemon_wait, wait_for_identity};
 pub(crate) use self::damaged_records::describe_damaged_records;
 pub(crate) use self::identity::{DeviceIdentity, StoredIdentity};
 pub(crate) use self::json_record::{
     decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record,
 };
 pub(crate) use self::keychain::{StorageKeyRecord, load_storage_key, save_storage_key};
-pub(crate) use self::keychain_wait::{find_keychain_wait, wait_for_identity};
 pub(crate) use self::record::Record;
 #[cfg(test)]
 pub(crate) use self::record::fuzz_record;
@@ -82,6 +82,19 @@ impl DataDirectory {
 
     pub(crate) fn setup_seed_path(&self) -> PathBuf {
         self.0.join("setup-seed")
+    }
+
+    /// The default of `daemon --enrollment-file`.
+    pub fn enrollment_token_path(&self) -> PathBuf {
+        self.0.join("enrollment-token")
+    }
+
+    pub(crate) fn enrolled_site_path(&self) -> PathBuf {
+        self.0.join("enrolled-site")
+    }
+
+    pub(crate) fn wait_notice_path(&self) -> PathBuf {
+        self.0.join("daemon-wait")
     }
 
     pub(crate) fn root_key_path(&self) -> PathBuf {

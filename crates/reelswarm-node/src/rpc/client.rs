@@ -8,6 +8,7 @@ use reelswarm_crypto::{DeviceId, SigningKey};
 use reelswarm_proto::connectivity::GatewayPass;
 use tokio::time::timeout;
 
+use super::enrollment_messages::{Voucher, VoucherTerms};
 use super::messages::{GuestReply, Ping, Reply, Request};
 use super::sweep::Sweeper;
 use crate::data_directory::Record;
@@ -68,6 +69,10 @@ impl RpcClient {
         gateways.iter_mut().for_each(|gateway| gateway.addresses.truncate(1));
         (!gateways.is_empty())
             .then(|| GatewayAccess { gateways, pass: GatewayPass::sign(&self.signing_key, expires_at) })
+    }
+
+    pub(crate) fn sign_voucher(&self, terms: VoucherTerms) -> Voucher {
+        Voucher::sign(&self.signing_key, terms)
     }
 
     fn get_last_addresses(&self, peer: DeviceId) -> Vec<String> {

@@ -13,6 +13,7 @@ use reelswarm_log::{Invitation, JoinRequest, TokenId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::enrollment_messages::{FindSponsors, QueryGatewayAccess, RequestApproval};
 use super::payloads::{DeliveryStatus, HealthReport, InventoryPage, WitnessAnswer, WitnessQuery};
 use crate::data_directory::{EntryList, Record};
 use crate::error::NodeError;
@@ -115,6 +116,9 @@ define_messages! {
     QuerySourceAddress,
     QueryDelivery(request: QueryDelivery),
     ReportDeliveries(request: ReportDeliveries),
+    FindSponsors(request: FindSponsors),
+    RequestApproval(request: RequestApproval),
+    QueryGatewayAccess(request: QueryGatewayAccess),
 }
 
 impl Record for GuestMessage {

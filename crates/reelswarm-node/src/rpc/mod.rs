@@ -4,6 +4,7 @@
 //! and calls the handler of the component that answers. Replies with pieces use a stream instead.
 
 mod client;
+mod enrollment_messages;
 mod messages;
 mod path_probe;
 mod payloads;
@@ -14,6 +15,9 @@ mod sweep;
 mod sweep_pacer;
 
 pub(crate) use self::client::{RpcClient, RpcError, dial_and_request};
+pub(crate) use self::enrollment_messages::{
+    FindSponsors, QueryGatewayAccess, RequestApproval, SponsorList, Voucher, VoucherTerms,
+};
 pub(crate) use self::messages::{
     AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryDelivery, QueryHealth,
     QueryInventory, QueryPins, QueryReinstatement, QueryWitness, ReportDeliveries, ReportInventory, Request,

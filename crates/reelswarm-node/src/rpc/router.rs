@@ -31,11 +31,9 @@ impl RpcRouter {
     pub fn new(replica: ReplicaHandle) -> Self {
         let mut router = Self { replica, handlers: HashMap::new() };
         router.add_handler(&(), async |(), _, _: Ping| Ok(EntryList::default()));
-        let answer_source_query: Handler = Box::new(|_, remote_address, _| {
-            let reply = Reply::<QuerySourceAddress>(Ok(remote_address.map(|address| address.ip().to_canonical())));
-            Box::pin(std::future::ready(reply.encode()))
+        router.add_addressed_handler(&(), async |(), _, remote_address, _: QuerySourceAddress| {
+            Ok(remote_address.map(|address| address.ip().to_canonical()))
         });
-        router.handlers.insert(TypeId::of::<QuerySourceAddress>(), answer_source_query);
         router
     }
 
@@ -46,10 +44,24 @@ impl RpcRouter {
         R: Request,
         F: Future<Output = Result<R::Reply, NodeError>> + Send + 'static,
     {
+        self.add_addressed_handler(component, move |component, peer, _, request| handle(component, peer, request));
+    }
+
+    /// As [`Self::add_handler`], and `handle` also gets the sender's address if it has dialed this device directly.
+    pub fn add_addressed_handler<C, R, F>(
+        &mut self,
+        component: &C,
+        handle: impl Fn(C, DeviceId, Option<SocketAddr>, R) -> F + Send + Sync + 'static,
+    ) where
+        C: Clone + Send + Sync + 'static,
+        R: Request,
+        F: Future<Output = Result<R::Reply, NodeError>> + Send + 'static,
+    {
         let (replica, component) = (self.replica.clone(), component.clone());
-        let handler: Handler = Box::new(move |peer, _, message| {
+        let handler: Handler = Box::new(move |peer, address, message| {
             let Ok(request) = R::try_from(message) else { unreachable!("the handler is stored under the type of `R`") };
-            let reply = check_access(&replica, peer, R::ACCESS).map(|()| handle(component.clone(), peer, request));
+            let reply =
+                check_access(&replica, peer, R::ACCESS).map(|()| handle(component.clone(), peer, address, request));
             Box::pin(async move {
                 let log_error = |error: &NodeError| tracing::debug!(%peer, %error, "refused a guest request");
                 match reply.inspect_err(log_error) {

@@ -58,11 +58,27 @@ pub(super) fn describe_rpc_error(error: RpcError, inviter_addresses: &[String]) 
     match error {
         RpcError::Refused(error) => error,
         error => NodeError::other(format!(
-            "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable, then \
-             run the same command again",
+            "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable",
             inviter_addresses.join(", ")
-        )),
+        ))
+        .into_transient(),
     }
+}
+
+/// Adds the next step for a user of `join`, which does not wait.
+pub(super) fn advise_joiner(mut error: NodeError, token: &Token) -> NodeError {
+    if error.is_transient() {
+        error.message.push_str(", then run the same command again");
+    } else if error.kind == crate::error::ErrorKind::NotPermitted
+        && token.get_enrollment().is_some_and(|enrollment| enrollment.voucher.terms.device_count > 1)
+    {
+        error.message.push_str(". A member's further machines use it with `reelswarm daemon --enrollment-file PATH`");
+    }
+    error
+}
+
+pub(super) fn build_runtime() -> Result<tokio::runtime::Runtime, NodeError> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)
 }
 
 #[cfg(test)]

@@ -1,11 +1,13 @@
 //! The joiner's side of an admission.
 
-use reelswarm_log::{Author, JoinRequest, Keyring, Log};
+use reelswarm_log::{Author, JoinRequest, Keyring, Log, Sites};
 
-use super::inviter::{describe_rpc_error, request_from_inviter};
+use super::initial_config::render_config;
+use super::inviter::{advise_joiner, build_runtime, describe_rpc_error, request_from_inviter};
 use super::pending::PendingSetup;
 use super::{Enrollment, NetworkOptions};
 use crate::admission::{Token, compute_token_id};
+use crate::config::Config;
 use crate::data_directory::{DataDirectory, Record, StoredIdentity, save_contacts};
 use crate::error::NodeError;
 use crate::rpc::{Join, Present, dial_and_request};
@@ -25,38 +27,43 @@ pub fn find_enrollment(directory: &DataDirectory, token: &str) -> Option<Enrollm
 /// Redeems `token` at the inviting device. After a failure, the same call can be repeated with the same `directory`.
 pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptions) -> Result<Enrollment, NodeError> {
     let token = Token::parse_argument(token)?;
-    let setup = PendingSetup::begin(directory, network, Some(&token))?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?;
-    let (signing_key, addresses) = (&setup.signing_key, &token.inviter_addresses);
-    let describe_error = |error| describe_rpc_error(error, addresses);
-    let send_address = |message: Present| {
-        runtime
-            .block_on(dial_and_request(signing_key, token.inviter, addresses, token.get_gateway_access(), message))
-            .map_err(describe_error)
-    };
-
-    let agreement_key = setup.agreement_key.public_key();
-    let request =
-        JoinRequest::sign(&setup.signing_key, agreement_key, token.group_id, token.inviter, token.invitation.clone());
-    let site = &setup.device_info.site;
-    let build_join = || Join { secret: token.secret, request: Box::new(request.clone()), site: site.clone() };
-    let contacts = runtime.block_on(request_from_inviter(signing_key, &token, build_join)).map_err(describe_error)?;
-    let log = contacts.build_log(token.group_id).map_err(|error| {
-        NodeError::other(format!("the reply of the inviting device contains an invalid entry: {error}"))
-    })?;
-    save_contacts(directory, &contacts)?;
-
+    let (config_text, config) = render_config(network, Some(&token))?;
+    let setup = PendingSetup::begin(directory, Some(&token))?;
+    let log = redeem_token(&setup, &token, &config.site).map_err(|error| advise_joiner(error, &token))?;
     if log.current_device_count() <= MAX_DEVICE_COUNT_FOR_EARLY_ADDRESS
-        && let Err(error) = build_address_message(&setup, &log).and_then(send_address)
+        && let Err(error) = send_address(&setup, &token, &log, &config)
     {
         tracing::debug!(%error, "the address will be published when the daemon starts");
     }
-    setup.commit(&log)
+    setup.commit(&log, Some(&config_text))
 }
 
-fn build_address_message(setup: &PendingSetup, log: &Log) -> Result<Present, NodeError> {
-    let device_id = setup.signing_key.device_id();
-    let keyring = Keyring::new(device_id, setup.agreement_key.clone());
-    let device_info = Author::new(log, &setup.signing_key, &keyring).set_joiner_info(setup.device_info.clone())?;
-    Ok(Present(log.list_admission_chain(device_id).into_iter().chain(device_info).collect()))
+/// Returns the log of the inviter's reply, whose entries it stores as the contacts.
+pub(super) fn redeem_token(setup: &PendingSetup, token: &Token, site: &str) -> Result<Log, NodeError> {
+    let PendingSetup { signing_key, agreement_key, directory, .. } = setup;
+    let request = JoinRequest::sign(
+        signing_key,
+        agreement_key.public_key(),
+        token.group_id,
+        token.inviter,
+        token.invitation.clone(),
+    );
+    let build_join = || Join { secret: token.secret, request: Box::new(request.clone()), site: site.to_owned() };
+    let reply = build_runtime()?.block_on(request_from_inviter(signing_key, token, build_join));
+    let contacts = reply.map_err(|error| describe_rpc_error(error, &token.inviter_addresses))?;
+    let log = contacts.build_log(token.group_id).map_err(|error| {
+        NodeError::other(format!("the reply of the inviting device contains an invalid entry: {error}"))
+    })?;
+    save_contacts(directory, &contacts).map(|()| log)
+}
+
+fn send_address(setup: &PendingSetup, token: &Token, log: &Log, config: &Config) -> Result<(), NodeError> {
+    let PendingSetup { signing_key, agreement_key, .. } = setup;
+    let keyring = Keyring::new(signing_key.device_id(), agreement_key.clone());
+    let device_info = config.build_device_info(&Sites::default(), None);
+    let entries = Author::new(log, signing_key, &keyring).set_joiner_info(device_info)?;
+    let message = Present(log.list_admission_chain(signing_key.device_id()).into_iter().chain(entries).collect());
+    let request =
+        dial_and_request(signing_key, token.inviter, &token.inviter_addresses, token.get_gateway_access(), message);
+    build_runtime()?.block_on(request).map(drop).map_err(NodeError::other)
 }

@@ -11,6 +11,7 @@ mod root_key;
 mod site_selection;
 #[cfg(test)]
 mod tests;
+mod unattended;
 
 use std::path::Path;
 
@@ -19,6 +20,7 @@ use reelswarm_log::{Keyring, Log, create_group};
 use reelswarm_store::{DatabaseBatch, EntryDatabase};
 use serde::{Deserialize, Serialize};
 
+use self::initial_config::render_config;
 pub use self::join::{find_enrollment, join_group};
 pub use self::key_storage::{
     KeyStorage, back_up_storage_key, get_key_storage, protect_keys, restore_storage_key, unprotect_keys,
@@ -27,6 +29,7 @@ use self::pending::PendingSetup;
 pub(crate) use self::pending::delete_setup_seed;
 pub use self::root_key::{back_up_root_key, restore_root_key};
 pub use self::site_selection::select_site;
+pub use self::unattended::enroll_device;
 use crate::config::Listen;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
@@ -72,7 +75,8 @@ pub fn init_group(
     network: &NetworkOptions,
     root_key_path: Option<&Path>,
 ) -> Result<Enrollment, NodeError> {
-    let setup = PendingSetup::begin(directory, network, None)?;
+    let (config_text, _) = render_config(network, None)?;
+    let setup = PendingSetup::begin(directory, None)?;
     let rng = &mut rand::rng();
     let exported_key = root_key_path.map(|path| root_key::load_export(directory, path)).transpose()?.flatten();
     let is_exported = exported_key.is_some();
@@ -85,7 +89,7 @@ pub fn init_group(
         Some(path) => root_key::export_new_root_key(directory, &root_key, path)?,
         None => root_key::save_root_key(directory, &root_key, None)?,
     }
-    setup.commit(&Log::load(group_id, entries))
+    setup.commit(&Log::load(group_id, entries), Some(&config_text))
 }
 
 /// Writes the data directory of a device that `log` admits, with every entry of `log` in its database.
@@ -96,9 +100,10 @@ pub fn import_device(
     log: &Log,
     network: &NetworkOptions,
 ) -> Result<Enrollment, NodeError> {
-    let mut setup = PendingSetup::begin(directory, network, None)?;
+    let (config_text, _) = render_config(network, None)?;
+    let mut setup = PendingSetup::begin(directory, None)?;
     (setup.signing_key, setup.agreement_key) = (signing_key, agreement_key);
     let batch = DatabaseBatch { inserted_entries: log.iter_entries().cloned().collect(), ..DatabaseBatch::default() };
     EntryDatabase::open(&directory.database_path())?.commit_batch(&batch)?;
-    setup.commit(log)
+    setup.commit(log, Some(&config_text))
 }

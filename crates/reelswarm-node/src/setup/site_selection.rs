@@ -8,9 +8,9 @@ use reelswarm_log::Sites;
 
 use super::NetworkOptions;
 use super::initial_config::render_config;
-use super::inviter::{describe_rpc_error, request_from_inviter};
+use super::inviter::{advise_joiner, build_runtime, describe_rpc_error, request_from_inviter};
 use crate::admission::Token;
-use crate::config::{AddressPlan, Listen};
+use crate::config::{AddressPlan, Config, Listen};
 use crate::error::{ErrorKind, NodeError};
 use crate::rpc::{FindSite, RpcError};
 
@@ -24,7 +24,31 @@ pub fn select_site(token: &str, listen: Listen, advertise: Option<&str>) -> Resu
         device_name: None,
     };
     let (_, config) = render_config(&options, Some(&token))?;
-    let plan = AddressPlan::new(&config, &Sites::default(), &[], &[]);
+    query_site(&token, &config).map_err(|mut error| {
+        if error.kind == ErrorKind::Usage {
+            error.message.push_str("; pass the name of this device's site with --site");
+        }
+        advise_joiner(error, &token)
+    })
+}
+
+pub(super) fn query_site(token: &Token, config: &Config) -> Result<String, NodeError> {
+    let (addresses, signing_key) = (list_own_addresses(config), SigningKey::generate(&mut rand::rng()));
+    let build_request =
+        || FindSite { secret: token.secret, invitation: token.invitation.clone(), addresses: addresses.clone() };
+    let reason = match build_runtime()?.block_on(request_from_inviter(&signing_key, token, build_request)) {
+        Ok(Some(site)) => return Ok(site),
+        Ok(None) => describe_unknown_site(&addresses),
+        Err(RpcError::Refused(error)) if error.kind != ErrorKind::NotPermitted => {
+            "the inviting device is too old to select a site".to_owned()
+        }
+        Err(error) => return Err(describe_rpc_error(error, &token.inviter_addresses)),
+    };
+    Err(NodeError::new(ErrorKind::Usage, reason))
+}
+
+pub(super) fn list_own_addresses(config: &Config) -> Vec<IpAddr> {
+    let plan = AddressPlan::new(config, &Sites::default(), &[], &[]);
     let listen_ip = config.listen.map(|address| address.ip()).filter(|ip| !ip.is_unspecified());
     let own_ips = listen_ip.into_iter().chain(plan.usable_addresses.iter().map(|address| address.ip));
     let published_addresses =
@@ -32,20 +56,12 @@ pub fn select_site(token: &str, listen: Listen, advertise: Option<&str>) -> Resu
     let mut addresses = Vec::from_iter(own_ips.chain(published_addresses.map(|address| address.ip())));
     let mut seen_ips = HashSet::new();
     addresses.retain(|&ip| seen_ips.insert(ip));
-    let address_list = Vec::from_iter(addresses.iter().map(IpAddr::to_string)).join(" or ");
+    addresses
+}
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?;
-    let signing_key = SigningKey::generate(&mut rand::rng());
-    let build_request =
-        || FindSite { secret: token.secret, invitation: token.invitation.clone(), addresses: addresses.clone() };
-    let reason = match runtime.block_on(request_from_inviter(&signing_key, &token, build_request)) {
-        Ok(Some(site)) => return Ok(site),
-        Ok(None) if address_list.is_empty() => "this machine has no IP address".to_owned(),
-        Ok(None) => format!("no site has a network that contains {address_list}"),
-        Err(RpcError::Refused(error)) if error.kind != ErrorKind::NotPermitted => {
-            "the inviting device is too old to select a site".to_owned()
-        }
-        Err(error) => return Err(describe_rpc_error(error, &token.inviter_addresses)),
-    };
-    Err(NodeError::new(ErrorKind::Usage, format!("{reason}; pass the name of this device's site with --site")))
+pub(super) fn describe_unknown_site(addresses: &[IpAddr]) -> String {
+    match Vec::from_iter(addresses.iter().map(IpAddr::to_string)).join(" or ") {
+        list if list.is_empty() => "this machine has no IP address".to_owned(),
+        list => format!("no site has a network that contains {list}"),
+    }
 }

@@ -57,20 +57,8 @@ fn unrelated_directory_is_left_unchanged() {
 #[test]
 fn interrupted_setup_keeps_its_keys_and_can_be_repeated() {
     let (_root, directory) = create_directory();
-    let options = build_options("127.0.0.1:7400");
-    let derive_id = |secret| {
-        let (group_id, inviter) = (GroupId::from_bytes([3; 32]), DeviceId::from_bytes([4; 32]));
-        let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
-        let token = Token {
-            group_id,
-            inviter,
-            inviter_addresses: Vec::new(),
-            invitation,
-            secret,
-            gateway_access: Default::default(),
-        };
-        PendingSetup::begin(&directory, &options, Some(&token)).unwrap().signing_key.device_id()
-    };
+    let derive_id =
+        |secret| PendingSetup::begin(&directory, Some(&Token::build_sample(secret))).unwrap().signing_key.device_id();
     assert_eq!(derive_id([1; 16]), derive_id([1; 16]));
     assert_ne!(derive_id([1; 16]), derive_id([2; 16]));
     fs::write(directory.config_path(), "").unwrap();

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use reelswarm_node::admission::{Invitation, Invitee};
 use reelswarm_node::api::messages::{CreateInvitation, ListMembers, Seconds};
-use reelswarm_node::text::fold_member_name;
+use reelswarm_node::text::{decode_text, fold_member_name};
 use reelswarm_node::{ErrorKind, MAX_LABEL_BYTES, NodeError};
 use serde::Serialize;
 use serde_json::json;
@@ -23,9 +23,16 @@ struct NamedInvitation<'a> {
 }
 
 /// Prints all tokens or none. Nobody can use a token that was not printed, since the daemon stores only its hash.
-pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Option<Seconds>) -> CommandResult {
-    let text = std::fs::read_to_string(path)
-        .map_err(|error| NodeError::other(format!("cannot read {path:?} as UTF-8 text: {error}")))?;
+pub async fn invite_members(
+    session: &Session,
+    path: &Path,
+    device_count: Option<u32>,
+    lifetime_seconds: Option<Seconds>,
+) -> CommandResult {
+    let bytes = std::fs::read(path).map_err(|error| NodeError::other(format!("cannot read {path:?}: {error}")))?;
+    let (text, false) = decode_text(&bytes) else {
+        return Err(NodeError::other(format!("cannot read {path:?} as UTF-8 text; save it as UTF-8")).into());
+    };
     // Spreadsheets on macOS can end lines with a carriage return alone.
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let members = session.client.send_request(ListMembers {}).await?.members;
@@ -35,6 +42,8 @@ pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Op
     for member in names {
         let request = CreateInvitation {
             invitee: Invitee::Member { name: member.to_owned() },
+            // Even for one machine, the token then names other devices that know where this one is.
+            device_count: device_count.or(Some(1)),
             lifetime_seconds,
             root_key_path: None,
         };
@@ -53,7 +62,7 @@ pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Op
 
 fn parse_names(text: &str, mut used_names: BTreeSet<String>) -> Result<Vec<&str>, String> {
     let mut names = Vec::new();
-    for (line_index, name) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
+    for (line_index, name) in text.lines().map(str::trim).enumerate() {
         let reject_line = |reason: &str| Err(format!("line {}: {name:?} {reason}", line_index + 1));
         if fold_member_name(name).is_empty() || name.starts_with('#') {
             continue;

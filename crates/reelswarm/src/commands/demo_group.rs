@@ -104,8 +104,12 @@ impl DemoGroup {
         let enrollment = match self.nodes.first() {
             None => tokio::task::spawn_blocking(move || setup::init_group(&directory, "demo", &name, &network, None)),
             Some(admin) => {
-                let request =
-                    CreateInvitation { invitee: Invitee::Member { name }, lifetime_seconds: None, root_key_path: None };
+                let request = CreateInvitation {
+                    invitee: Invitee::Member { name },
+                    device_count: None,
+                    lifetime_seconds: None,
+                    root_key_path: None,
+                };
                 let token = admin.client.send_request(request).await?.token;
                 tokio::task::spawn_blocking(move || setup::join_group(&directory, &token, &network))
             }

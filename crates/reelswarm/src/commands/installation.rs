@@ -6,7 +6,7 @@ use clap::{CommandFactory, ValueEnum};
 use clap_complete::Shell;
 use clap_mangen::Man;
 use quick_xml::escape::partial_escape;
-use reelswarm_node::{DataDirectory, NodeError};
+use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 use serde_json::json;
 
 use super::CommandResult;
@@ -23,32 +23,72 @@ pub enum ServiceManager {
     LaunchdDaemon,
 }
 
+/// launchd does not expand `~` in the path of the log, so a shell opens it.
+const SHARED_AGENT_SCRIPT: &str = r#"exec "$0" daemon --enrollment-file 2>>"$HOME/Library/Logs/reelswarm.log""#;
+
 pub fn print_service(manager: ServiceManager, directory: &DataDirectory, format: Format) -> CommandResult {
-    let executable = convert_path(&std::env::current_exe().map_err(NodeError::other)?)?;
-    let data_directory = convert_path(directory.path())?;
+    let (executable, data_directory) = (get_executable()?, convert_path(directory.path())?);
     let text = match manager {
-        ServiceManager::Systemd => format!(
-            include_str!("templates/systemd.service"),
-            executable = escape_systemd(&executable),
-            // systemd expands variables in arguments, and not in the path of the executable.
-            data_directory = escape_systemd(&data_directory).replace('$', "$$"),
-        ),
-        ServiceManager::Launchd | ServiceManager::LaunchdDaemon => format!(
-            include_str!("templates/launchd.plist"),
-            user_key =
-                if matches!(manager, ServiceManager::LaunchdDaemon) { render_user_key()? } else { String::new() },
-            executable = partial_escape(&executable),
-            data_directory = partial_escape(&data_directory),
-        ),
+        // systemd expands variables in arguments, and not in the path of the executable.
+        ServiceManager::Systemd => {
+            let arguments = format!("--data-dir \"{}\" daemon", escape_systemd(&data_directory).replace('$', "$$"));
+            render_unit(&executable, &arguments, "")
+        }
+        ServiceManager::Launchd | ServiceManager::LaunchdDaemon => {
+            let mut keys = render_key("StandardErrorPath", &format!("{data_directory}/daemon.log"));
+            if matches!(manager, ServiceManager::LaunchdDaemon) {
+                keys += &render_user_key()?;
+            }
+            render_property_list(&[&executable, "--data-dir", &data_directory, "daemon"], &keys)
+        }
     };
     print_document(text.as_bytes(), format)
+}
+
+/// Prints a definition that names no user, and whose daemon waits for a token in the default data directory.
+pub fn print_shared_service(manager: ServiceManager, format: Format) -> CommandResult {
+    let text = match manager {
+        ServiceManager::Systemd => {
+            render_unit(&get_executable()?, "daemon --enrollment-file", "ConditionUser=!@system\n")
+        }
+        ServiceManager::Launchd => {
+            render_property_list(&["/bin/sh", "-c", SHARED_AGENT_SCRIPT, &get_executable()?], "")
+        }
+        ServiceManager::LaunchdDaemon => {
+            return Err(NodeError::new(ErrorKind::Usage, "a launch daemon runs as one user; omit --all-users").into());
+        }
+    };
+    print_document(text.as_bytes(), format)
+}
+
+fn get_executable() -> Result<String, NodeError> {
+    convert_path(&std::env::current_exe().map_err(NodeError::other)?)
+}
+
+fn render_unit(executable: &str, arguments: &str, conditions: &str) -> String {
+    let executable = escape_systemd(executable);
+    format!(
+        include_str!("templates/systemd.service"),
+        executable = executable,
+        arguments = arguments,
+        conditions = conditions
+    )
+}
+
+fn render_property_list(command: &[&str], keys: &str) -> String {
+    let arguments = command.iter().map(|argument| format!("    <string>{}</string>\n", partial_escape(*argument)));
+    format!(include_str!("templates/launchd.plist"), arguments = arguments.collect::<String>(), keys = keys)
+}
+
+fn render_key(key: &str, value: &str) -> String {
+    format!("  <key>{key}</key>\n  <string>{}</string>\n", partial_escape(value))
 }
 
 /// A launch daemon runs as root unless it names a user.
 fn render_user_key() -> Result<String, NodeError> {
     let user = std::env::var("USER").ok().filter(|user| !user.is_empty() && !user.contains(char::is_control));
     let user = user.ok_or_else(|| NodeError::other("the variable USER must name the owner of the data directory"))?;
-    Ok(format!("  <key>UserName</key>\n  <string>{}</string>\n", partial_escape(&user)))
+    Ok(render_key("UserName", &user))
 }
 
 fn convert_path(path: &Path) -> Result<String, NodeError> {

@@ -13,7 +13,7 @@ use super::bulk_invitation::invite_members;
 use super::queries::render_files;
 use crate::arguments::InviteArguments;
 use crate::output::table::render_table;
-use crate::output::text::{format_duration, format_timestamp};
+use crate::output::text::{format_count, format_duration, format_timestamp};
 use crate::output::{Format, print_diagnostic};
 use crate::session::Session;
 
@@ -42,7 +42,7 @@ fn render_members(reply: &MemberList) -> String {
 /// The token is alone on stdout, so that a shell can capture it.
 pub async fn create_invitation(session: &Session, arguments: InviteArguments) -> CommandResult {
     if let Some(path) = &arguments.from_file {
-        return invite_members(session, path, arguments.expires_in).await;
+        return invite_members(session, path, arguments.device_count, arguments.expires_in).await;
     }
     let invitee = match arguments.member {
         Some(name) if arguments.admin => Invitee::Admin { name },
@@ -51,15 +51,27 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
     };
     let root_key_path = arguments.root_key.path;
     let condition = if arguments.admin && root_key_path.is_some() { " and can read the root key's file" } else { "" };
-    let request = CreateInvitation { invitee, lifetime_seconds: arguments.expires_in, root_key_path };
+    let request = CreateInvitation {
+        invitee,
+        device_count: arguments.device_count,
+        lifetime_seconds: arguments.expires_in,
+        root_key_path,
+    };
     let invitation = session.client.send_request(request).await?;
     session.format.print_result(&invitation, |invitation| invitation.token.clone())?;
     if session.format == Format::Text {
-        print_diagnostic(&format!(
-            "This secret token works once, within {}, while this daemon runs{condition}. On the new machine, run:\n\
-             reelswarm join TOKEN --site SITE",
-            format_duration(invitation.expires_at.saturating_sub(get_unix_seconds()))
-        ));
+        let lifetime = format_duration(invitation.expires_at.saturating_sub(get_unix_seconds()));
+        print_diagnostic(&match arguments.device_count {
+            Some(count) => format!(
+                "This secret token enrols up to {} within {lifetime}, the first while this daemon runs. Save it in a \
+                 file on each, and run:\nreelswarm daemon --enrollment-file PATH",
+                format_count(count as usize, "machine")
+            ),
+            None => format!(
+                "This secret token works once, within {lifetime}, while this daemon runs{condition}. On the new machine, \
+                 run:\nreelswarm join TOKEN --site SITE"
+            ),
+        });
     }
     Ok(())
 }

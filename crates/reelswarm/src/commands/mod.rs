@@ -6,6 +6,7 @@ mod delivery;
 mod demo;
 mod demo_group;
 mod devices;
+mod enrollment;
 mod events;
 mod fetching;
 mod installation;
@@ -33,6 +34,7 @@ use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 pub use self::automation::AutomationCommand;
 pub use self::delivery::{DeliveryArguments, RecipientArguments, SendArguments};
 pub use self::devices::DevicesArguments;
+pub use self::enrollment::EnrollmentCommand;
 pub use self::installation::ServiceManager;
 pub use self::keys::{KeyStorageArguments, KeysCommand};
 pub use self::projects::ProjectCommand;
@@ -60,7 +62,8 @@ pub fn run_command(command: Command, directory: DataDirectory, format: Format, i
         Command::Keys(command) => keys::run_command(&directory, command, format),
         Command::Config => run_future(setup::print_config(&directory, format)),
         Command::Doctor => run_future(reports::run_doctor(directory, format)),
-        Command::Service { manager } => installation::print_service(manager, &directory, format),
+        Command::Service { manager, all_users: true } => installation::print_shared_service(manager, format),
+        Command::Service { manager, .. } => installation::print_service(manager, &directory, format),
         Command::Completions { shell } => installation::print_completions(shell, format),
         Command::Man => installation::print_man_page(format),
         Command::Client(command) => {
@@ -133,6 +136,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Invitations { command: Some(InvitationsCommand::Revoke { id }) } => {
             membership::revoke_invitation(session, id).await
         }
+        ClientCommand::Enrollment { command } => enrollment::run_command(session, command).await,
         ClientCommand::Remove(arguments) => removal::remove_member(session, arguments).await,
         ClientCommand::Unconfirmed { member, device, since } => {
             removal::list_unconfirmed(session, member, device, since).await

@@ -106,7 +106,11 @@ pub fn run_daemon(directory: &DataDirectory, arguments: &DaemonArguments, format
         LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
         LogFormat::Json => subscriber.json().init(),
     }
-    reelswarm_node::run_daemon(directory)?;
+    reelswarm_node::run_daemon(directory, || {
+        let Some(path) = arguments.enrollment_file.clone() else { return Ok(()) };
+        let path = path.unwrap_or_else(|| directory.enrollment_token_path());
+        setup::enroll_device(directory, &path, || arguments.keys.protect_new_device(directory))
+    })?;
     format.print_result(&json!({}), |_| "The daemon stopped.".to_owned())
 }
 

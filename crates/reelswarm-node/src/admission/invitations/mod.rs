@@ -15,18 +15,20 @@ use reelswarm_log::{AuthorError, Invitation, Invite, JoinRequest, Log, Role, Tok
 use reelswarm_proto::replica::Command;
 use reelswarm_proto::version::Appended;
 
+use self::table::InvitationRecord;
 pub(crate) use self::table::InvitationTable;
-use self::table::{InvitationRecord, refuse_token};
+pub(super) use self::table::refuse_token;
 pub use self::unused::{UnusedInvitation, list_invitations, revoke_invitation};
-use super::Token;
+use super::enrollment::MAX_ENROLLED_DEVICE_COUNT;
 use super::views::Invitee;
+use super::{Token, TokenEnrollment};
 use crate::admission::Admission;
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
 use crate::catalog::{check_new_name, count_named_members};
-use crate::data_directory::{EntryList, Record, TokenMarker};
+use crate::data_directory::{EntryList, TokenMarker};
 use crate::error::{ErrorKind, NodeError};
-use crate::rpc::{FindRedeemer, TokenSecret};
+use crate::rpc::{FindRedeemer, TokenSecret, VoucherTerms};
 use crate::text::fold_member_name;
 use crate::wall_clock::get_unix_seconds;
 
@@ -70,11 +72,20 @@ impl Admission {
     pub async fn create_invitation(
         &self,
         invitee: Invitee,
+        device_count: Option<u32>,
         lifetime: Duration,
         root_key_path: Option<&Path>,
     ) -> Result<super::Invitation, NodeError> {
         if lifetime.is_zero() || lifetime > Duration::from_hours(24 * MAX_INVITATION_LIFETIME_DAYS) {
             let message = format!("an invitation must expire after 1 second to {MAX_INVITATION_LIFETIME_DAYS} days");
+            return Err(NodeError::new(ErrorKind::Usage, message));
+        }
+        if let Some(count) = device_count
+            && !(matches!(invitee, Invitee::Member { .. }) && (1..=MAX_ENROLLED_DEVICE_COUNT).contains(&count))
+        {
+            let message = format!(
+                "the device count is {count}, expected 1 to {MAX_ENROLLED_DEVICE_COUNT}, for a member that is no admin"
+            );
             return Err(NodeError::new(ErrorKind::Usage, message));
         }
         self.replica.wait_until_synced().await;
@@ -88,9 +99,7 @@ impl Admission {
             Invitee::Member { name } => (invite_member(&name, Role::Regular), format!("member {name}")),
             Invitee::Admin { name } => (invite_member(&name, Role::Admin), format!("admin {name}")),
             Invitee::Device => {
-                let member_id = self.replica.read_log(|log| log.get_member_id(self.replica.device_id()));
-                let member_id = member_id.expect("the log admits this device");
-                (Invitation::Device { member_id }, "another device of this member".to_owned())
+                (Invitation::Device { member_id: self.get_member_id() }, "another device of this member".to_owned())
             }
         };
         match &root_key {
@@ -116,6 +125,14 @@ impl Admission {
         }
         self.audit_log.record_action(AuditAction::Invite, None, audit_detail);
         let inviter_addresses = self.replica.get_addresses();
+        let enrollment = match (&invitation, device_count) {
+            (Invitation::Member { name, .. }, Some(device_count)) => {
+                let (inviter, member_name) = (self.replica.device_id(), name.clone());
+                let terms = VoucherTerms { inviter, member_name, token_id, device_count, expires_at };
+                Some(TokenEnrollment { voucher: self.rpc.sign_voucher(terms), contacts: self.select_token_contacts() })
+            }
+            _ => None,
+        };
         let token = Token {
             group_id: self.replica.group_id(),
             inviter: self.replica.device_id(),
@@ -123,8 +140,9 @@ impl Admission {
             invitation,
             secret,
             gateway_access: Appended(Some(self.rpc.issue_gateway_access(expires_at))),
+            enrollment: Appended(Some(enrollment)),
         };
-        Ok(super::Invitation { token: token.encode_text(), expires_at })
+        Ok(super::Invitation { token: token.encode_within_limit(), expires_at })
     }
 
     async fn store_token(

@@ -141,7 +141,7 @@ fn decode_records<R: Record>(local_records: &[LocalRecord], prefix: &[u8]) -> Re
     local_records.iter().filter_map(decode_record).collect()
 }
 
-pub(super) fn refuse_token(reason: &str) -> NodeError {
+pub(in crate::admission) fn refuse_token(reason: &str) -> NodeError {
     NodeError::new(ErrorKind::NotPermitted, format!("the token {reason}; ask for a new invitation"))
 }
 

@@ -12,6 +12,7 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 
 use super::connectivity::check_connectivity;
+use super::enrollment::{check_machine_ids, describe_waiting_machines};
 use super::fleet::{check_failing_devices, list_fleet_checks};
 use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetConfigChanges, GetDiagnosis, Severity};
@@ -45,6 +46,8 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
         .extend(services.metrics_error.lock().iter().map(|message| Check::new("metrics", Severity::Warning, message)));
     checks.push(check_root_key(&services.data_directory, status.is_removed).await);
     checks.extend(status.is_admin.then(|| check_unconfirmed_entries(&services.replica)).flatten());
+    checks.extend(describe_waiting_machines(services).map(|text| Check::new("enrolment", Severity::Warning, text)));
+    checks.extend(check_machine_ids(services, status.is_admin));
     let site_devices = services.replica.get_group_view().list_site_devices();
     checks.extend(check_site_names(site_devices.keys()));
     let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(&services.rpc, site, devices));

@@ -24,7 +24,10 @@ pub async fn list_members(services: &Services, _: ListMembers) -> Result<MemberL
 
 pub async fn create_invitation(services: &Services, request: CreateInvitation) -> Result<Invitation, NodeError> {
     let lifetime = request.lifetime_seconds.map_or(DEFAULT_INVITATION_LIFETIME, |lifetime| lifetime.0);
-    services.admission.create_invitation(request.invitee, lifetime, request.root_key_path.as_deref()).await
+    services
+        .admission
+        .create_invitation(request.invitee, request.device_count, lifetime, request.root_key_path.as_deref())
+        .await
 }
 
 pub async fn list_invitations(services: &Services, _: ListInvitations) -> Result<InvitationList, NodeError> {

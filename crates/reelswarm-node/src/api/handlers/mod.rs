@@ -4,6 +4,7 @@ pub(super) mod automation;
 mod connectivity;
 pub(super) mod delivery;
 pub(super) mod diagnosis;
+pub(super) mod enrollment;
 pub(super) mod fetching;
 pub(super) mod fleet;
 pub(super) mod membership;
