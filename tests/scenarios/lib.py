@@ -309,21 +309,10 @@ class World:
             f.write(os.urandom(size))
         return path
 
-    def add(
-        self,
-        name,
-        device_of=None,
-        inviter=None,
-        admin=False,
-        volume_mb=None,
-        site="london",
-        finds_address=False,
-        prepare=None,
-        **settings,
-    ):
-        """With `finds_address`, the device gets no `listen`. `prepare` gets the node before its `init` or `join`."""
+    def create_machine(self, name, member, volume_mb=None):
+        """Returns a node without a device, which the caller appends to `nodes`."""
         index = len(self.nodes) + 1
-        node = Node(self, name, device_of.member if device_of else name, index)
+        node = Node(self, name, member, index)
         os.mkdir(node.home)
         if volume_mb:
             sh(f"mount -t tmpfs -o size={volume_mb}m tmpfs {node.home}")
@@ -338,6 +327,22 @@ class World:
             f"addr add {node.ip}/24 dev e\nlink set dev e up\nlink set lo up\nroute add default via 10.77.{index}.1\n",
         )
         sh("ip -b -", f"addr add 10.77.{index}.1/24 dev v{index}\nlink set v{index} up\n")
+        return node
+
+    def add(
+        self,
+        name,
+        device_of=None,
+        inviter=None,
+        admin=False,
+        volume_mb=None,
+        site="london",
+        finds_address=False,
+        prepare=None,
+        **settings,
+    ):
+        """With `finds_address`, the device gets no `listen`. `prepare` gets the node before its `init` or `join`."""
+        node = self.create_machine(name, device_of.member if device_of else name, volume_mb)
         if prepare:
             prepare(node)
         place = ["--site", site] + ([] if finds_address else ["--listen", f"{node.ip}:26000"])

@@ -32,7 +32,7 @@ const REPLACEMENTS = [
   [/run `reelswarm subscribe DIRECTORY --addressed`/, "add an inbox in Subscriptions"],
   [/run `reelswarm fetch \w+`/, "fetch it"],
   [/run `reelswarm unconfirmed`/, "decide in Members"],
-  [/with `reelswarm unconfirmed`/, "in Members"],
+  [/with `reelswarm (?:unconfirmed|enrollment approve)`/, "in Members"],
   [/, or use the full ID if you trust the removed device: \w+/, ""],
 ].map(([pattern, replacement]) => [new RegExp(`(${QUOTED_TEXT.source})|${pattern.source}`, "g"), replacement]);
 

@@ -44,6 +44,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/views/projects.js",
     "/scripts/views/removal.js",
     "/scripts/views/unconfirmed.js",
+    "/scripts/views/waiting-machines.js",
     "/scripts/views/sites.js",
     "/scripts/views/subscriptions.js",
     "/scripts/views/transfers.js",

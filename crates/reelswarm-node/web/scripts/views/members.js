@@ -26,6 +26,7 @@ import { renderProjectsCard } from "./projects.js";
 import { openRemoval } from "./removal.js";
 import { renderSitesCard } from "./sites.js";
 import { countEffects, renderUnconfirmedCard } from "./unconfirmed.js";
+import { loadWaitingMachines, renderWaitingMachinesCard } from "./waiting-machines.js";
 
 const ROLES = { member: "Member", admin: "Admin (needs the root key)" };
 const LIFETIME_OPTIONS = [
@@ -64,6 +65,7 @@ const refreshView = coalesceCalls(async () => {
     [{ members }, { files: voidedFiles }, { sites }, projectList] = replies;
     loadAccess();
   }
+  await loadWaitingMachines();
   renderMembers();
 });
 
@@ -73,6 +75,7 @@ function renderMembers() {
   patchChildren(
     content,
     !state.status?.is_admin && createHint("This is not an admin device, so it cannot invite or remove members."),
+    renderWaitingMachinesCard(),
     renderUnconfirmedCard(),
     voidedFiles.length > 0 && createCard("Voided shares", createCardRows(voidedFiles, renderVoidedFile)),
     renderProjectsCard(projectList, members),
