@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from faulttest import relays, seals, settings
+from faulttest import enrollment, relays, seals, settings
 from faulttest.checker.report import report_history
 from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
@@ -45,6 +45,8 @@ SCENARIOS = {
     "theft": Scenario(TheftDriver, settings.select_profile_without_quota, 12),
     # Each site has about six fetchers and six idle devices.
     "relays": Scenario(relays.RelayDriver, settings.select_profile_without_quota, 24, relays.SITE_COUNT),
+    # Four machines enrol in each round, and the others run the clients.
+    "enrollment": Scenario(enrollment.EnrollmentDriver, enrollment.select_profile, 12),
     # Three devices hold the sealed copies, and each of the others runs one case of a staging round.
     "outputs": Scenario(outputs.OutputDriver, outputs.select_profile, 19),
     # One device shares, three fetch, and the others run the clients of `random`.

@@ -16,7 +16,7 @@ from bench.concurrency import wait_until
 from bench.network import Host
 from faulttest.history import Call, HistoryWriter, Phase, get_member_name, hash_bytes
 from faulttest.settings import MachineProfile
-from faulttest.volume import Volume, write_durably
+from faulttest.volume import Volume, sync_path, write_durably
 
 # Longer than every --timeout that the driver passes.
 CLIENT_TIMEOUT_S = 90.0
@@ -26,12 +26,17 @@ MAX_STDERR_CHARACTERS = 600
 class VolumeCluster(Cluster):
     """Keeps each data directory on the node's volume, and the daemon's log outside it."""
 
+    def __init__(self, hosts: list[Host], directories: list[Path], binary: Path) -> None:
+        super().__init__(hosts, directories, binary)
+        self.enrolling_indexes: set[int] = set()
+
     def get_data_directory(self, host: Host) -> Path:
         return self.directories[host.index] / "volume" / "data"
 
     def start_daemon(self, host: Host) -> None:
         # In the tool's own session, a paused daemon gets SIGHUP when the shell that started the tool exits.
-        self.start_process(host, ["setsid", *self.build_command(host, "daemon")])
+        options = ["--enrollment-file"] if host.index in self.enrolling_indexes else []
+        self.start_process(host, ["setsid", *self.build_command(host, "daemon", *options)])
 
 
 class Node:
@@ -42,6 +47,7 @@ class Node:
         self.external_volume = Volume(self.directory / "external")
         self.volumes = [self.volume, *([self.external_volume] if profile.has_external_volume else [])]
         self.data_directory = cluster.get_data_directory(host)
+        self.token_path = self.data_directory / "enrollment-token"
         self.listen_address = f"{host.address}:{PORT}"
         self.is_roaming = profile.is_roaming
         # All daemons share one kernel, so they would otherwise detect a single machine.
@@ -95,6 +101,17 @@ class Node:
             self.update_config(self._settings | {"machine": self.machine_name})
             self.start_daemon()
             self.device_id, self.device = call.reply["device_id"], device
+
+    def deploy_token(self, token: str) -> None:
+        """Does what device management does, on a machine without a device."""
+        self.data_directory.mkdir(exist_ok=True)
+        sync_path(self.volume.path)
+        address = f"port = {PORT}" if self.is_roaming else f'listen = "{self.listen_address}"'
+        write_durably(self.data_directory / "config.toml", address.encode())
+        self.update_config(self._settings | {"site": f"site{self.host.site_index}", "machine": self.machine_name})
+        write_durably(self.token_path, token.encode())
+        self._cluster.enrolling_indexes.add(self.index)
+        self.start_daemon()
 
     def update_config(self, settings: dict[str, str]) -> None:
         path = self.data_directory / "config.toml"

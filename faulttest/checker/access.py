@@ -38,6 +38,16 @@ def check_tokens(model: Model) -> Iterator[Violation]:
             yield Violation(call, f"the token that admitted node {first.node} admitted a second device")
 
 
+def check_enrollments(model: Model) -> Iterator[Violation]:
+    """A member has exactly its own machines: no lost slot, no second device of one machine, and none of the admin's."""
+    events, start = model.events["enrollment"], model.events["start"][0]
+    for event in events:
+        if event.details["listed_ids"] != event.details["expected_ids"] or event.details["kept_tokens"]:
+            yield Violation(event, f"the enrolment of a member ended with {event.details}")
+    if start.details["scenario"] == "enrollment" and not any(event.details["has_impostor_asked"] for event in events):
+        yield Violation(start, "no machine asked with the admin's copy of a token")
+
+
 def check_late_joiners(model: Model) -> Iterator[Violation]:
     reshares = _index_reshares(model)
     for call in model.decryptions:

@@ -114,7 +114,8 @@ class Model:
         self.convergences = self._index_convergences()
         self.destructive_faults = [fault for fault in self.events["fault"] if fault.details["is_destructive"]]
         self._converged_events = [item.event for item in self.convergences if item.compute_duration_s() < math.inf]
-        joins = self.calls["init"] + self.calls["join"]
+        # A machine that has enrolled by itself is known from a `status` whose context names its device.
+        joins = self.calls["init"] + self.calls["join"] + self.calls["status"]
         self.joins = {call.context["device"]: call for call in joins if call.is_success and "device" in call.context}
         self.removals = self._index_removals()
         self._rejection_times = self._index_rejection_times()

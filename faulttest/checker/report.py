@@ -42,6 +42,7 @@ CHECKS = [
     access.check_foreign_retractions,
     access.check_seeders,
     access.check_tokens,
+    access.check_enrollments,
     access.check_late_joiners,
     access.check_removed_members,
     access.check_refusals,

@@ -6,7 +6,8 @@ Steps:
 3. ben approves: first without IDs, then with the ID that his laptop shows.
 4. The admin uses cleo's token before cleo's machine does.
 
-Promises: B13. Expected: only the laptop joins, and it has ben's earlier key. cleo's machine names the one that took her token.
+Promises: B13, M24. Expected: only the laptop joins, and it has ben's earlier key.
+cleo's machine names the one that took her token.
 """
 
 import re

@@ -5,6 +5,7 @@ Steps:
 2. A waiting machine is copied, and so three machines ask for the two free slots. The approving daemon is killed.
 3. A joined machine's image gets another member's token. Two machines have one machine ID.
 
+Promises: M23.
 Expected: ben has exactly three devices. The copy has keys of its own, and is refused when the token is used up.
 The image does not run as ben, and `doctor` names the equal machine IDs.
 """

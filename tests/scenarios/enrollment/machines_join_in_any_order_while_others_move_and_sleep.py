@@ -7,6 +7,7 @@ Steps:
 4. The first machine returns at another address, and approves the laptop while that is off.
 5. Another member's first machine is behind NAT, and approves one in the studio.
 
+Promises: M23.
 Expected: each machine says what it waits for, and joins. The deployed `config.toml` is unchanged.
 """
 

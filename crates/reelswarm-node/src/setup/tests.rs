@@ -4,8 +4,6 @@ use std::path::Path;
 
 use tempfile::TempDir;
 
-use reelswarm_log::{GroupId, Invitation, Role};
-
 use super::*;
 use crate::admission::Token;
 use crate::error::ErrorKind;
@@ -74,7 +72,7 @@ fn interrupted_init_reuses_its_exported_root_key_and_no_other_file() {
         let (key_path, other_path) = (root.path().join("root-key.txt"), root.path().join("other"));
         let init_with_key = |path| init_group(&directory, "valmora", "ana", &options, Some(path));
         // The configuration is written after the export.
-        drop(PendingSetup::begin(&directory, &options, None).unwrap());
+        drop(PendingSetup::begin(&directory, None).unwrap());
         fs::create_dir(directory.config_path()).unwrap();
         init_with_key(&key_path).unwrap_err();
         fs::remove_dir(directory.config_path()).unwrap();

@@ -78,7 +78,10 @@ pub(super) fn enroll_with_voucher(
     }
     let Some(member_id) = member_id else {
         let mut token = token.clone();
-        token.inviter_addresses = sponsors.into_iter().flat_map(|sponsor| sponsor.addresses).collect();
+        // The contact may be stale, so the token's addresses remain as the last ones.
+        let addresses = Vec::from_iter(sponsors.into_iter().flat_map(|sponsor| sponsor.addresses));
+        token.inviter_addresses.retain(|address| !addresses.contains(address));
+        token.inviter_addresses.splice(..0, addresses);
         if let Some(access) = routes.accesses.get(&token.inviter) {
             token.gateway_access = Appended(Some(Some(access.clone())));
         }
