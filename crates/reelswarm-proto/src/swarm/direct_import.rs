@@ -10,8 +10,6 @@ const DELAY_PER_FETCHER: Duration = Duration::from_millis(30);
 pub const MAX_IMPORT_DELAY: Duration = Duration::from_millis(600);
 /// A direct import ends once the neighbours have had the next piece for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
-/// A piece that no neighbour has got in this time is not on its way, so it is worth a duplicate from the source.
-const OVERDUE_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct DirectImport {
@@ -19,15 +17,9 @@ pub struct DirectImport {
     /// The next piece, if no neighbour has it, and the time since which that is so.
     absent_piece: Option<(u32, Duration)>,
     last_absence_time: Duration,
-    overdue_end_time: Duration,
 }
 
 impl DirectImport {
-    /// It outlasts the late piece, since those after it are usually late too.
-    pub fn is_overdue(&self, now: Duration) -> bool {
-        now < self.overdue_end_time
-    }
-
     /// Returns whether the device imports all stripes. `rank`, from 0 to 1, is its position among `fetcher_count`.
     pub fn update_state(&mut self, exchange: &Exchange, fetcher_count: u32, rank: f64, now: Duration) -> bool {
         if !exchange.is_selective() {
@@ -43,9 +35,6 @@ impl DirectImport {
             let delay = (DELAY_PER_FETCHER * fetcher_count).min(MAX_IMPORT_DELAY).mul_f64(rank.sqrt());
             self.is_active |= now >= start_time + delay;
             self.last_absence_time = now;
-            if now >= start_time + OVERDUE_TIME {
-                self.overdue_end_time = now + OVERDUE_TIME;
-            }
         }
         self.is_active
     }

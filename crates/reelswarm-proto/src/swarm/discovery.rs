@@ -155,7 +155,6 @@ impl Discovery {
             self.stall_duration = self.stall_duration.saturating_mul(2);
         }
         let is_direct = self.direct_import.update_state(exchange, self.fetcher_count, self.stall_rank, now);
-        exchange.is_reader_overdue = self.direct_import.is_overdue(now);
         exchange.import_stripes = match self.assigned_stripes {
             None if now < self.assignment_deadline => Stripes::NONE,
             Some(stripes)

@@ -155,9 +155,7 @@ impl Exchange {
             sender_pieces: &sender.pieces,
             stripes: sender.sent_interest.stripes,
             suggested_index,
-            prefers_suggestion: spares_sender
-                && !self.is_reader_overdue
-                && self.peers.iter().any(|peer| is_closer(&peer)),
+            prefers_suggestion: spares_sender && self.peers.iter().any(|peer| is_closer(&peer)),
             // Readers that all claimed their read-ahead in order would have nothing to give each other.
             max_deadline: if self.is_partial() && sender.is_mesh() { now } else { Duration::MAX },
             excluded_sets: LazyCell::new(|| self.peers.iter().filter(is_closer).map(|peer| &peer.pieces).collect()),

@@ -22,6 +22,7 @@ use super::peer_table::{MAX_PEER_COUNT, PeerTable};
 use super::piece_picker::PiecePicker;
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::profile::Profile;
+use super::sent_pieces::{MIN_CROWD_EXPONENT, SentPieces};
 use super::stripe_router::StripeRouter;
 use super::traffic_class::Demand;
 use super::window::Route;
@@ -49,8 +50,6 @@ const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer that sent a bad piece or broke the protocol is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(30);
 const INITIAL_ZONE_LATENCY_SECONDS: f64 = 0.4;
-/// A reader tells the sharer of this many ranges, those with the earliest deadlines.
-const MAX_PRIORITY_RANGE_COUNT: usize = 4;
 
 /// The peer sent something that no correct device sends.
 pub struct ProtocolViolation;
@@ -71,6 +70,8 @@ pub struct Exchange {
     pub interest_policy: Option<InterestPolicy>,
     pub picker: PiecePicker,
     pub router: StripeRouter,
+    /// `None` on a fetcher.
+    pub sent_pieces: Option<SentPieces>,
     pub bottleneck: BottleneckMeter,
     /// Of this device's own download.
     pub demand: Demand,
@@ -88,8 +89,6 @@ pub struct Exchange {
     pub capacity: CapacityMeter,
     /// Imports pieces even if a mesh neighbour claims to have them.
     pub is_mesh_stalled: bool,
-    /// Claims the next pieces of a reader from a source, instead of those that the source suggests.
-    pub is_reader_overdue: bool,
     /// The uploads of such a fetcher add little to its site, and their queue delays the claims that drive its download.
     pub has_slow_uplink: bool,
     /// Whether it neither offers nor claims pieces, because the log has a backlog.
@@ -126,6 +125,7 @@ impl Exchange {
             interest_policy: None,
             picker: PiecePicker::new(layout.piece_count()),
             router: StripeRouter::new(layout, is_source),
+            sent_pieces: is_source.then(|| SentPieces::new(layout.piece_count())),
             bottleneck: BottleneckMeter::default(),
             demand: Demand::default(),
             mesh_stripes,
@@ -142,7 +142,6 @@ impl Exchange {
             },
             capacity: CapacityMeter::new(link.rate),
             is_mesh_stalled: false,
-            is_reader_overdue: false,
             has_slow_uplink: false,
             is_yielding: false,
             delta_mode: DeltaMode::None,
@@ -167,16 +166,6 @@ impl Exchange {
     /// Returns whether this device needs particular pieces, which its site may not be importing.
     pub fn is_selective(&self) -> bool {
         self.is_partial() || self.picker.has_reader()
-    }
-
-    /// Tells the sharer, if it is a peer, which pieces the readers wait for.
-    pub fn send_priorities(&self, context: &mut Context<'_>) {
-        let sharer = self.file_id.device();
-        if self.picker.has_reader() && self.find_peer(sharer).is_some_and(|index| self.peers[index].is_open) {
-            for indexes in self.picker.iterate_urgent_ranges().take(MAX_PRIORITY_RANGE_COUNT) {
-                context.send(sharer, SwarmMessage::Prioritize(self.swarm_id, indexes));
-            }
-        }
     }
 
     pub fn is_relay(&self) -> bool {
@@ -217,6 +206,10 @@ impl Exchange {
         self.picker.record_stored_piece(index);
         self.router.record_stored_piece(index, now);
         let is_first_copy = self.router.is_first_copy(index);
+        if is_first_copy && self.demand.crowd_exponent >= MIN_CROWD_EXPONENT && !self.is_partial() {
+            // The source counts the piece as in flight until an update announces it.
+            self.peers.update_peers(|peer| peer.is_source, |peer| peer.pending_update.queueing_ms = Some(0));
+        }
         let is_receiver =
             |peer: &Peer| (is_first_copy || peer.is_mesh() || peer.needs_relay) && peer.can_use_piece(index);
         self.peers.update_peers(is_receiver, |peer| {
@@ -261,8 +254,8 @@ impl Exchange {
             self.send_open(peer_index, true, context);
         }
         self.handle_update(peer_id, update, context);
-        if peer_id == self.file_id.device() {
-            self.send_priorities(context);
+        if let Some(peer_index) = self.find_peer(peer_id) {
+            self.send_request(peer_index, context);
         }
     }
 
@@ -283,6 +276,12 @@ impl Exchange {
     ) -> Result<(), ProtocolViolation> {
         self.record_peer_pieces(peer_index, &update.new_pieces, context.now);
         let peer = &mut self.peers[peer_index];
+        if let Some(sent_pieces) = &mut self.sent_pieces {
+            let round_trip_seconds = context.links.get_link(peer.id).round_trip_seconds();
+            for index in update.new_pieces.decode(self.layout.piece_count()) {
+                sent_pieces.record_announcement(index, round_trip_seconds, context.now);
+            }
+        }
         if peer.received_offers.len() + update.offers.len() > MAX_OFFER_COUNT {
             return Err(ProtocolViolation);
         }
@@ -382,6 +381,7 @@ impl Exchange {
         self.update_demands(context);
         self.update_routes(context);
         self.close_idle_peers(context);
+        self.send_lacking_pieces(context);
         self.bottleneck.add_sample(find_bottleneck(self, context));
     }
 

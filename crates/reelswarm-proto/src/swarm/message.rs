@@ -88,6 +88,10 @@ pub enum SwarmMessage {
     /// From a device to the allocator of its site's link, and the reply: the uplink, then the downlink.
     LinkReports(Box<[LinkReport; 2]>),
     LinkGrants(Box<[LinkGrant; 2]>),
+    /// From a reader to each peer: the only pieces that it will claim, or `None` for all.
+    Request(SwarmId, Option<PieceRuns>),
+    /// From a reader to a source: the pieces of its window that it has not claimed, and that no neighbour has.
+    Lacking(SwarmId, PieceRuns),
 }
 
 impl SwarmMessage {
@@ -102,8 +106,11 @@ impl SwarmMessage {
                 COORDINATION_COST + report.0.as_ref().map_or(0, |report| report.paths.len())
             }
             Self::Importers { .. } | Self::RequestRelays(_) => COORDINATION_COST,
-            Self::Prioritize(..) | Self::Delta(..) | Self::LinkGrants(_) => COORDINATION_COST,
+            Self::Prioritize(..) | Self::Lacking(..) | Self::Delta(..) | Self::LinkGrants(_) => COORDINATION_COST,
             Self::LinkReports(_) => OPEN_COST,
+            Self::Request(_, pieces) => {
+                COORDINATION_COST + pieces.as_ref().map_or(0, PieceRuns::count_pieces) / PIECES_PER_COST_UNIT
+            }
             Self::Withdraw(..) => 1,
             Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
         }

@@ -33,9 +33,11 @@ mod piece_set;
 mod priority_ranges;
 mod probe_planner;
 mod profile;
+mod reader_requests;
 mod relay_roster;
 mod rendezvous;
 mod reporter;
+mod sent_pieces;
 mod site_roles;
 mod standing;
 mod stripe_monitor;
@@ -379,7 +381,7 @@ impl<D: SwarmDirectory> Swarm<D> {
         exchange.picker.set_requests(requests, &exchange.stored_pieces);
         if exchange.is_fetching() {
             exchange.peers.iter_mut().for_each(Peer::request_offers);
-            exchange.send_priorities(context);
+            exchange.send_requests(context);
             discovery.get_or_insert_with(|| Discovery::new(exchange, context)).advance(exchange, context);
         }
         exchange.advance(context);
@@ -491,6 +493,12 @@ impl<D: SwarmDirectory> Swarm<D> {
             }
             SwarmMessage::Prioritize(swarm_id, indexes) => {
                 self.update_exchange(swarm_id, now, |exchange, _| exchange.router.prioritize_pieces(indexes));
+            }
+            SwarmMessage::Request(swarm_id, pieces) => {
+                self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_request(peer, pieces));
+            }
+            SwarmMessage::Lacking(swarm_id, pieces) => {
+                self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_lacking_pieces(peer, &pieces));
             }
             SwarmMessage::LinkReports(reports) => budget::handle_reports(peer, *reports, context),
             SwarmMessage::LinkGrants(grants) => budget::handle_grants(peer, *grants, context),

@@ -9,6 +9,7 @@ use reelswarm_crypto::{DeviceId, PieceLayout};
 use super::message::{Interest, Update};
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::profile::{PathMeter, Profile};
+use super::traffic_class::TrafficClass;
 use super::window::Route;
 
 const PROBE_PIECE_COUNT: u32 = 3;
@@ -53,6 +54,9 @@ pub struct Peer {
 
     /// What it accepts from this device.
     pub interest: Interest,
+    /// Of a reader: the only pieces that it claims, and those of them that it cannot get from a neighbour.
+    pub requested_pieces: Option<PieceSet>,
+    pub lacking_indexes: Vec<u32>,
     pub relay_cost: u32,
     /// Stored pieces that it may still claim.
     pub useful_pieces: PieceSet,
@@ -73,6 +77,9 @@ pub struct Peer {
     pub sent_interest: Interest,
     pub sent_relay_cost: u32,
     pub sent_profile: Option<Profile>,
+    pub sent_lacking_pieces: PieceRuns,
+    /// Whether this device has limited it to some pieces.
+    pub has_received_request: bool,
     /// How many more pieces may be claimed from it to measure the path.
     pub probe_count: u32,
     pub path: PathMeter,
@@ -105,6 +112,8 @@ impl Peer {
             pending_update: Update::default(),
             announced_count: 0,
             interest: Interest::default(),
+            requested_pieces: None,
+            lacking_indexes: Vec::new(),
             relay_cost: 0,
             useful_pieces: PieceSet::new(layout.piece_count()),
             sent_offers: VecDeque::new(),
@@ -118,6 +127,8 @@ impl Peer {
             sent_interest: Interest::default(),
             sent_relay_cost: 0,
             sent_profile: None,
+            sent_lacking_pieces: PieceRuns::default(),
+            has_received_request: false,
             probe_count: PROBE_PIECE_COUNT,
             path: PathMeter::default(),
             received_offers: VecDeque::new(),
@@ -209,7 +220,18 @@ impl Peer {
     }
 
     pub fn can_use_piece(&self, index: u32) -> bool {
-        self.interest.stripes.contains_piece(index) && !self.pieces.contains(index)
+        self.interest.stripes.contains_piece(index)
+            && !self.pieces.contains(index)
+            && self.requested_pieces.as_ref().is_none_or(|pieces| pieces.contains(index))
+    }
+
+    /// Returns whether it claims only a window of pieces, and reports those that it lacks. Its class arrives first.
+    pub fn is_reader(&self) -> bool {
+        self.requested_pieces.is_some() || (self.is_playing() && self.profile.is_some() && self.pieces.len() == 0)
+    }
+
+    pub fn is_playing(&self) -> bool {
+        self.interest.demand.class == TrafficClass::Playback
     }
 
     pub fn add_useful_piece(&mut self, index: u32) {

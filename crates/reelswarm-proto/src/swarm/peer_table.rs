@@ -58,6 +58,8 @@ pub struct PeerTotals {
     pub senders: PeerMask,
     /// The peers that could claim more pieces than they have been offered.
     receivers: PeerMask,
+    /// Those of them that play a window of the file, and have no slot.
+    pub waiting_players: PeerMask,
 }
 
 /// The part of one peer in [`PeerTotals`].
@@ -130,8 +132,8 @@ impl PeerTable {
         self.id_prefixes.swap_remove(index);
         self.totals.add_summary(&self.summaries.swap_remove(index), -1);
         self.record_change(index);
-        let PeerTotals { senders, receivers, .. } = &mut self.totals;
-        for mask in [senders, receivers, &mut self.unsummarized_peers, &mut self.changed_peers] {
+        let PeerTotals { senders, receivers, waiting_players, .. } = &mut self.totals;
+        for mask in [senders, receivers, waiting_players, &mut self.unsummarized_peers, &mut self.changed_peers] {
             mask.set_bit(self.summaries.len(), false);
         }
         self.peers.swap_remove(index)
@@ -203,6 +205,8 @@ impl PeerTable {
         self.totals.add_summary(&summary, 1);
         self.totals.senders.set_bit(index, !peer.received_offers.is_empty());
         self.totals.receivers.set_bit(index, peer.count_unoffered_pieces() > 0);
+        let is_waiting = peer.is_playing() && peer.is_reader() && peer.count_upload_slots() == 0;
+        self.totals.waiting_players.set_bit(index, is_waiting && peer.count_unoffered_pieces() > 0);
         self.slot_expiry_time = self.slot_expiry_time.min(slot_expiry_time);
     }
 

@@ -55,11 +55,10 @@ pub struct PiecePicker {
 impl PiecePicker {
     /// Requests every piece, without a deadline.
     pub fn new(piece_count: u32) -> Self {
-        let [mut missing_pieces, covered_pieces, storing_pieces] = [piece_count; 3].map(PieceSet::new);
-        (0..piece_count).for_each(|index| _ = missing_pieces.insert(index));
+        let [covered_pieces, storing_pieces] = [piece_count; 2].map(PieceSet::new);
         Self {
             piece_count,
-            missing_pieces,
+            missing_pieces: PieceSet::new_full(piece_count),
             covered_pieces,
             storing_pieces,
             urgent_ranges: Vec::new(),
@@ -92,6 +91,10 @@ impl PiecePicker {
 
     pub fn missing_count(&self) -> u32 {
         self.missing_pieces.len()
+    }
+
+    pub fn iterate_missing_pieces(&self) -> impl Iterator<Item = u32> {
+        iterate_indexes(self.missing_pieces.words().iter().copied())
     }
 
     pub fn storing_count(&self) -> usize {

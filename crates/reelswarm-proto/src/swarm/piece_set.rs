@@ -46,6 +46,12 @@ impl PieceSet {
         Self { words: vec![0; piece_count.div_ceil(64) as usize], len: 0, mixed_words: 0..0 }
     }
 
+    pub fn new_full(piece_count: u32) -> Self {
+        let mut pieces = Self::new(piece_count);
+        (0..piece_count).for_each(|index| _ = pieces.insert(index));
+        pieces
+    }
+
     pub fn from_words(words: impl Iterator<Item = u64>) -> Self {
         let words: Vec<u64> = words.collect();
         Self {

@@ -49,6 +49,8 @@ pub struct StripeRouter {
     last_export_time: Duration,
     /// On a source, the pieces that no peer has or has been offered.
     unsent_pieces: PieceSet,
+    /// On a source, the pieces that are not sealed yet.
+    unsealed_pieces: PieceSet,
     priorities: PriorityRanges,
     /// The first copies that no peer in another site has or has been offered.
     unexported_pieces: PieceSet,
@@ -70,6 +72,7 @@ impl StripeRouter {
             reservation_end_time: Duration::ZERO,
             last_export_time: Duration::ZERO,
             unsent_pieces,
+            unsealed_pieces: PieceSet::new_full(layout.piece_count()),
             priorities: PriorityRanges::default(),
             unexported_pieces,
             first_copies,
@@ -107,6 +110,7 @@ impl StripeRouter {
     pub fn record_stored_piece(&mut self, index: u32, now: Duration) {
         if self.is_source {
             self.unsent_pieces.insert(index);
+            self.unsealed_pieces.remove(index);
         }
         if self.is_first_copy(index) {
             self.last_export_time = now;
@@ -153,6 +157,10 @@ impl StripeRouter {
             || self.is_site_link_reserved(now)
     }
 
+    pub fn is_unsent(&self, index: u32) -> bool {
+        self.unsent_pieces.contains(index)
+    }
+
     pub fn has_unexported_pieces(&self) -> bool {
         self.unexported_pieces.len() > 0
     }
@@ -168,21 +176,48 @@ impl StripeRouter {
         peer_indexes: &[usize],
         context: &mut Context<'_>,
     ) -> Option<(usize, u32)> {
-        let stripes = Some(merge_interests(peers, peer_indexes)).filter(|stripes| *stripes != Stripes::NONE)?;
+        if self.unsent_pieces.len() == 0 {
+            return None;
+        }
+        // A reader passes a piece on to fewer devices and soon drops it, so it gets only stripes without another importer.
+        let (readers, fetchers): (Vec<usize>, Vec<usize>) =
+            peer_indexes.iter().partition(|index| peers[**index].is_reader());
+        let fetched_stripes =
+            peers.iter().filter(|peer| !peer.is_reader()).fold(0, |stripes, peer| stripes | peer.interest.stripes.0);
+        let reader_stripes = Stripes(merge_interests(peers, &readers).0 & !fetched_stripes);
+        if let Some(index) = self.find_priority_piece(peers, &readers, reader_stripes) {
+            let peer_index = select_importer(index, peers, &readers, context)?;
+            self.record_peer_piece(index, peers[peer_index].is_same_site);
+            return Some((peer_index, index));
+        }
+        let (peer_indexes, stripes) = (&fetchers, merge_interests(peers, &fetchers));
         loop {
-            let is_useful =
-                |index| peer_indexes.iter().any(|peer_index| peers[*peer_index].useful_pieces.contains(index));
-            let priority_index = self.priorities.find_piece(
-                |index| self.unsent_pieces.contains(index),
-                |index| stripes.contains_piece(index) && is_useful(index),
-            );
-            let index = priority_index.or_else(|| self.unsent_pieces.find_first(stripes))?;
+            let index = self
+                .find_priority_piece(peers, peer_indexes, stripes)
+                .or_else(|| self.unsent_pieces.find_first(stripes))?;
             self.unsent_pieces.remove(index);
             if let Some(peer_index) = select_importer(index, peers, peer_indexes, context) {
                 self.record_peer_piece(index, peers[peer_index].is_same_site);
                 return Some((peer_index, index));
             }
         }
+    }
+
+    /// Returns an unsent piece of `stripes` that a reader waits for, and that one of `peer_indexes` can use.
+    fn find_priority_piece(&mut self, peers: &[Peer], peer_indexes: &[usize], stripes: Stripes) -> Option<u32> {
+        if stripes == Stripes::NONE {
+            return None;
+        }
+        let is_eligible = |index| {
+            self.unsent_pieces.contains(index)
+                && stripes.contains_piece(index)
+                && peer_indexes.iter().any(|peer_index| peers[*peer_index].useful_pieces.contains(index))
+        };
+        let lacking_pieces = peers
+            .iter()
+            .filter_map(|peer| peer.lacking_indexes.iter().enumerate().find(|(_, index)| is_eligible(**index)));
+        let is_pending = |index| self.unsent_pieces.contains(index) || self.unsealed_pieces.contains(index);
+        lacking_pieces.min().map(|(_, index)| *index).or_else(|| self.priorities.find_piece(is_pending, is_eligible))
     }
 
     /// Picks a piece that has never left this site, and one of `peer_indexes` that relays it to the remaining sites.

@@ -13,6 +13,8 @@ use super::link_scheduler::Direction;
 use super::message::{Answer, PieceHeader, SwarmMessage};
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::PieceSet;
+use super::sent_pieces::{MIN_CROWD_EXPONENT, SentPieces};
+use super::traffic_class::{Demand, TrafficClass};
 use super::window::Route;
 use super::{Context, SwarmAction};
 
@@ -36,11 +38,23 @@ const EXPORT_SHARE: f64 = 0.2;
 /// The free slots by route: for preferred peers, and then for deferred ones. Those get what the preferred ones leave.
 type FreeCounts = [[usize; 2]; 2];
 
+#[derive(Clone, Copy)]
+enum Suggestion {
+    None,
+    /// If it is declined, it goes to another peer.
+    FirstCopy(u32),
+    Duplicate(u32),
+}
+
 impl Exchange {
     pub fn recompute_useful_pieces(&mut self, peer_index: usize) {
         let peer = &mut self.peers[peer_index];
         peer.next_offer_time = Duration::ZERO;
-        peer.useful_pieces = PieceSet::from_words(self.stored_pieces.subtract(&peer.pieces, peer.interest.stripes));
+        let words = self.stored_pieces.subtract(&peer.pieces, peer.interest.stripes);
+        peer.useful_pieces = match &peer.requested_pieces {
+            None => PieceSet::from_words(words),
+            Some(pieces) => PieceSet::from_words(words.zip(pieces.words()).map(|(word, requested)| word & requested)),
+        };
     }
 
     pub fn handle_answer(
@@ -116,30 +130,91 @@ impl Exchange {
     }
 
     pub fn make_offers(&mut self, context: &mut Context<'_>) {
+        match &mut self.sent_pieces {
+            Some(sent_pieces) => sent_pieces.remove_expired_pieces(context.now),
+            None => self.make_offers_to_players(context),
+        }
         let has_receiver = !self.peers.find_ready_receivers(context.now).is_empty();
         let mut free_counts = if has_receiver { self.count_free_slots(context) } else { FreeCounts::default() };
         while free_counts[0] != [0; 2]
-            && let Some((peer_index, suggested_index)) = self.select_receiver(free_counts, context)
+            && let Some((peer_index, suggestion)) = self.select_receiver(free_counts, context)
         {
             let peer = &self.peers[peer_index];
             let route_index = peer.get_route(self.is_source) as usize;
             for counts in &mut free_counts[usize::from(peer.is_deferred)..] {
                 counts[route_index] = counts[route_index].saturating_sub(1);
             }
-            self.record_offer(peer_index, suggested_index, context);
-            self.peers[peer_index].pending_update.offers.push(suggested_index);
+            self.make_offer(peer_index, suggestion, context);
         }
         let [_, slot_counts] = self.peers.compute_totals(context.now).slot_counts;
         context.uplink.set_load(self.swarm_id, slot_counts, context.now);
     }
 
+    /// A player needs each piece soon, so its first slot is outside the window.
+    fn make_offers_to_players(&mut self, context: &mut Context<'_>) {
+        for peer_index in self.peers.compute_totals(context.now).waiting_players {
+            let peer = &self.peers[peer_index];
+            if context.now >= peer.next_offer_time
+                && !self.is_upload_paused(context)
+                && self.can_take_offer(peer, [[1; 2]; 2], context)
+            {
+                self.make_offer(peer_index, Suggestion::None, context);
+            }
+        }
+    }
+
+    fn make_offer(&mut self, peer_index: usize, suggestion: Suggestion, context: &mut Context<'_>) {
+        let (index, first_copy_index) = match suggestion {
+            Suggestion::None => (None, None),
+            Suggestion::FirstCopy(index) => (Some(index), Some(index)),
+            Suggestion::Duplicate(index) => (Some(index), None),
+        };
+        if let Some((sent_pieces, index)) = self.sent_pieces.as_mut().zip(index) {
+            sent_pieces.record_suggestion(index, first_copy_index.is_none(), context.now);
+        }
+        self.record_offer(peer_index, first_copy_index, context);
+        self.peers[peer_index].pending_update.offers.push(index);
+    }
+
+    /// Returns a reader of `peer_indexes` and a piece that it lacks, although that has had the time to reach it.
+    fn find_overdue_piece(&self, peer_indexes: &[usize]) -> Option<(usize, u32)> {
+        let sent_pieces = self.sent_pieces.as_ref()?;
+        let find_piece = |peer_index: &usize| {
+            let peer = &self.peers[*peer_index];
+            let (position, index) = peer.lacking_indexes.iter().enumerate().find(|(_, index)| {
+                peer.useful_pieces.contains(**index)
+                    && !self.router.is_unsent(**index)
+                    && !sent_pieces.is_propagating(**index)
+            })?;
+            Some((position, peer.count_upload_slots(), *peer_index, *index))
+        };
+        peer_indexes.iter().filter_map(find_piece).min().map(|(_, _, peer_index, index)| (peer_index, index))
+    }
+
+    /// Returns `None` unless this device is the source of a crowd with a player.
+    fn get_paced_pieces(&self, context: &Context<'_>) -> Option<&SentPieces> {
+        let Demand { class, crowd_exponent } = context.uplink.get_file_demand(self.swarm_id).demand;
+        self.sent_pieces.as_ref().filter(|_| class == TrafficClass::Playback && crowd_exponent >= MIN_CROWD_EXPONENT)
+    }
+
     /// Returns the index of a peer, and the piece to suggest to it.
-    fn select_receiver(&mut self, free_counts: FreeCounts, context: &mut Context<'_>) -> Option<(usize, Option<u32>)> {
+    fn select_receiver(&mut self, free_counts: FreeCounts, context: &mut Context<'_>) -> Option<(usize, Suggestion)> {
         let receivers = self.peers.find_ready_receivers(context.now);
         let peer_indexes =
             Vec::from_iter(receivers.filter(|index| self.can_take_offer(&self.peers[*index], free_counts, context)));
+        let [_, [slot_count, _]] = self.peers.compute_totals(context.now).slot_counts;
+        let paced_pieces = self.get_paced_pieces(context);
+        if paced_pieces.is_none_or(SentPieces::has_duplicate_credit)
+            && let Some((peer_index, index)) = self.find_overdue_piece(&peer_indexes)
+        {
+            self.peers[peer_index].lacking_indexes.retain(|other| *other != index);
+            return Some((peer_index, Suggestion::Duplicate(index)));
+        }
+        if paced_pieces.is_some_and(|pieces| pieces.count_free_pieces(context.now) <= slot_count) {
+            return None;
+        }
         if let Some((peer_index, index)) = self.router.suggest_unsent_piece(&self.peers, &peer_indexes, context) {
-            return Some((peer_index, Some(index)));
+            return Some((peer_index, Suggestion::FirstCopy(index)));
         }
         // Every peer gets one slot before any gets two, those of this site first.
         // Positive numbers are ordered like their bits.
@@ -155,11 +230,11 @@ impl Exchange {
             && let Some((peer_index, index)) =
                 self.router.suggest_unexported_piece(&mut self.peers, &peer_indexes, context)
         {
-            return Some((peer_index, Some(index)));
+            return Some((peer_index, Suggestion::FirstCopy(index)));
         }
         let is_reserved = self.router.is_site_link_reserved(context.now);
         let peer_indexes = peer_indexes.into_iter().filter(|index| self.peers[*index].is_same_site || !is_reserved);
-        Some((peer_indexes.max_by_key(|index| rank_peer(&self.peers[*index]))?, None))
+        Some((peer_indexes.max_by_key(|index| rank_peer(&self.peers[*index]))?, Suggestion::None))
     }
 
     /// `peer` must have an unoffered piece.
@@ -189,9 +264,15 @@ impl Exchange {
         size.min(SLOW_WINDOW_PIECES.max(SLOW_WINDOW_SECONDS * pieces_per_second) as usize)
     }
 
+    fn is_upload_paused(&self, context: &Context<'_>) -> bool {
+        self.is_yielding
+            || self.delta_mode.is_loading(context.now)
+            || context.uplink.is_paused(self.swarm_id, context.now)
+    }
+
     fn count_free_slots(&mut self, context: &Context<'_>) -> FreeCounts {
         let now = context.now;
-        if self.is_yielding || self.delta_mode.is_loading(now) || context.uplink.is_paused(self.swarm_id, now) {
+        if self.is_upload_paused(context) {
             return FreeCounts::default();
         }
         let slot_counts = self.peers.compute_totals(now).slot_counts;
@@ -243,6 +324,10 @@ impl Exchange {
         }
         let peer = &mut self.peers[peer_index];
         peer.record_unconfirmed_upload(now);
+        // An earlier release announces the piece only with its next answer, and a reader never.
+        if let Some(sent_pieces) = self.sent_pieces.as_mut().filter(|_| peer.profile.is_some() && !peer.is_reader()) {
+            sent_pieces.record_upload(index, now);
+        }
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.router.is_first_copy(index);
         self.router.record_peer_piece(index, peer.is_same_site);

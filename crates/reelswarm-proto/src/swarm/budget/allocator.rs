@@ -55,9 +55,10 @@ impl Allocator {
         }
         report.flows.truncate(MAX_FLOW_COUNT);
         self.reporters.insert(device, Reporter { report, granted_rates: Vec::new(), report_time: now });
-        let (devices, flows): (Vec<DeviceId>, Vec<FlowReport>) = (self.reporters.iter())
+        let (devices, mut flows): (Vec<DeviceId>, Vec<FlowReport>) = (self.reporters.iter())
             .flat_map(|(device, reporter)| reporter.report.flows.iter().map(|flow| (*device, *flow)))
             .unzip();
+        raise_to_file_classes(&mut flows);
         if now >= self.next_round_time {
             self.next_round_time = now + REPORT_INTERVAL;
             self.finish_round(&flows, now);
@@ -134,6 +135,16 @@ impl Allocator {
         }
         rates
     }
+}
+
+/// The flows of one file supply each other, so a crowd must not yield to its own viewers.
+fn raise_to_file_classes(flows: &mut [FlowReport]) {
+    let mut classes = BTreeMap::new();
+    for flow in flows.iter() {
+        let class = classes.entry(flow.swarm_id).or_insert(flow.demand.class);
+        *class = flow.demand.class.max(*class);
+    }
+    flows.iter_mut().for_each(|flow| flow.demand.class = classes[&flow.swarm_id]);
 }
 
 #[cfg(test)]
