@@ -63,12 +63,13 @@ The catalog is the only module that opens a name. The paths on which one could h
 |---|---|
 | Fault simulator, release build, with rosters that change under every fault | 1,000 seeds in two runs, 10,717 saves and 11,330 checks of an outsider against a file: no violation |
 | Log properties against the naive fold | No difference. One early failure was the harness's: it signed a `Share` without its `Offer` |
-| The real `8964bde` binary in a group with a project | It lists, pins, repairs and compacts the file, and can neither fetch nor reshare it |
+| The real `62e5c46` and `8964bde` binaries in a group with a project | They list, pin, repair and compact the file, and can neither fetch nor reshare it |
+| `year --project`, 2 seeds of 7 days | No outsider unwraps a key. A build that shares the same files with the group fails in both seeds |
 | Fault test, `projects`, seed 1, debug build, 9 daemons for 395 s | 95 faults, 52 roster changes, 117 project files, 314 fetches of them, and 193 by outsiders, which all failed: no violation. The author of the feature also wrote these checks |
 
 ## What remains
 
-- The simulated year has no projects, so no long run covers their key holders under years of turnover.
+- No full year has run with `--project`. Its one project always includes the founder, so it does not test the loss of a whole roster.
 - The log can close a project, but no command does. Nobody can ask the sharers for a project's history.
 - A name is refused while its project has any later unreadable file. A member who has left a busy project therefore needs IDs.
 - The cost of a first `list` with tens of thousands of project files, each of which needs an unwrap, is not measured.

@@ -1,4 +1,5 @@
-//! Checks that a file that too few members can decrypt is reported, by unwrapping its key with each machine's own.
+//! Checks that a file that too few members can decrypt is reported, by unwrapping its key with each machine's own,
+//! and that no machine outside a file's project can.
 
 use std::collections::BTreeSet;
 
@@ -43,6 +44,28 @@ impl World {
                     let description =
                         format!("has fewer than {MIN_READER_COUNT} readers, but the index lists machines {holders:?}");
                     self.report_file_violation(ViolationKind::KeyShortageUnreported, file_id, description);
+                }
+            }
+        }
+    }
+
+    /// Removed machines try too, with the founder's entries.
+    pub fn check_project_keys(&mut self) {
+        let files = self.oracle.files.iter().filter(|(_, file)| file.is_in_project && !file.is_retraction_requested);
+        let file_ids = Vec::from_iter(files.map(|(&file_id, _)| file_id));
+        if file_ids.is_empty() {
+            return;
+        }
+        for index in 0..self.machines.len() {
+            if self.is_eligible(self.machines[index].device.member_id) {
+                continue;
+            }
+            let keyring = self.machines[index].device.create_keyring();
+            for &file_id in &file_ids {
+                self.count_event("check.ProjectOutsider");
+                if keyring.unwrap_file_key(self.get_founder_log(), file_id).is_some() {
+                    let description = format!("has a key that machine {index} unwraps outside its project");
+                    self.report_file_violation(ViolationKind::KeyOutsideProject, file_id, description);
                 }
             }
         }

@@ -13,6 +13,7 @@ mod key_checks;
 mod loss_checks;
 mod operations;
 mod oracle;
+mod projects;
 mod removal;
 mod space_checks;
 mod staff;
@@ -54,6 +55,9 @@ pub struct YearOptions {
     /// Shares 530 files a day onto three storage devices. The only incident cuts one of them off for 6 hours each week.
     #[arg(long = "studio", conflicts_with = "incident_interval_days")]
     pub is_studio: bool,
+    /// About half of the members share in a project whose roster changes every day.
+    #[arg(long = "project")]
+    pub has_project: bool,
     /// Never stops the synchronizers' clocks. It is off because it is far slower; turn it on to check that a result
     /// does not depend on the omitted probes (journal/simulated-year.md).
     #[arg(long = "every-probe")]
@@ -121,17 +125,22 @@ mod tests {
     }
 
     fn run_with_corruption(seed_count: u64, day_count: u32, corruption_per_mille: u32) -> YearReport {
+        run_seeds(&build_options(seed_count, day_count, corruption_per_mille))
+    }
+
+    fn build_options(seed_count: u64, day_count: u32, corruption_per_mille: u32) -> YearOptions {
         let seeds = SeedOptions { first_seed: 0, seed_count, thread_count: None, should_trace: false };
         let machine_count = Some(7);
-        run_seeds(&YearOptions {
+        YearOptions {
             seeds,
             day_count,
             machine_count,
             incident_interval_days: 1,
             corruption_per_mille,
             is_studio: false,
+            has_project: false,
             should_run_every_probe: false,
-        })
+        }
     }
 
     #[test]
@@ -156,6 +165,14 @@ mod tests {
         let report = run_with_corruption(2, 2, 1000);
         assert!(report.event_counts.contains_key("copy.FaultyWrite"));
         assert!(!report.violations.contains_key(&ViolationKind::UnreadPin), "{:?}", report.violations);
+    }
+
+    #[test]
+    fn no_outsider_gets_a_key_of_the_project() {
+        let mut report = run_seeds(&YearOptions { has_project: true, ..build_options(2, 7, 2) });
+        report.violations.remove(&ViolationKind::ExcessiveRereads);
+        assert_eq!(report.violations, BTreeMap::new());
+        assert!(report.event_counts.contains_key("check.ProjectOutsider"));
     }
 
     #[test]

@@ -68,7 +68,8 @@ pub(super) enum Operation {
 pub(super) enum Continuation {
     #[default]
     None,
-    BeginShare(FileDescription),
+    /// The flag says that the file is in the project.
+    BeginShare(FileDescription, bool),
     ReserveSpace(JobKey),
     FinishShare(FileId),
     Retract,
@@ -171,15 +172,16 @@ impl World {
             copy_count: 2,
             shared_at_unix_seconds: self.now.as_secs(),
         };
+        let audience = self.select_audience(machine_index);
         self.submit_command(
             machine_index,
             Command::BeginShare {
                 description: description.clone(),
                 replaced_id: None,
-                audience: None,
+                audience,
                 recipients: Vec::new(),
             },
-            Continuation::BeginShare(description),
+            Continuation::BeginShare(description, audience.is_some()),
         );
     }
 
@@ -234,10 +236,14 @@ impl World {
         result: Result<CommandOutput, ReplicaError>,
     ) -> CheckResult {
         match (continuation, result) {
-            (Continuation::BeginShare(description), Ok(CommandOutput::ShareBegun { file_id, file_key })) => {
+            (
+                Continuation::BeginShare(description, is_in_project),
+                Ok(CommandOutput::ShareBegun { file_id, file_key }),
+            ) => {
                 let root = Digest::from_bytes(self.rng.random());
                 let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
-                self.oracle.files.insert(file_id, FileRecord::new(machine_index, description, manifest, self.now));
+                let file = FileRecord::new(machine_index, description, manifest, self.now);
+                self.oracle.files.insert(file_id, FileRecord { is_in_project, ..file });
                 self.oracle.pending_shares.insert((machine_index, file_id));
                 self.start_job(machine_index, (file_id, TransferKind::Seal));
             }
@@ -262,7 +268,7 @@ impl World {
             (Continuation::Decide(name), Ok(_)) => self.count_event(format!("completed.{name}")),
             (Continuation::Decide(name), Err(error)) => return Err(format!("the founder's {name} fails: {error}")),
             (Continuation::Drain, Ok(_)) => self.scenario.profiles[machine_index].is_draining = true,
-            (Continuation::None | Continuation::BeginShare(_) | Continuation::Drain, _) => {}
+            (Continuation::None | Continuation::BeginShare(..) | Continuation::Drain, _) => {}
         }
         Ok(())
     }

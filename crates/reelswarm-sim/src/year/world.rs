@@ -124,6 +124,8 @@ impl Scenario for Year {
                 world.oracle.reread_counts.clear();
                 world.print_progress();
                 world.check_key_holders();
+                world.check_project_keys();
+                world.update_roster()?;
                 world.schedule_day();
             }
             YearEvent::SetAsleep(machine_index, is_asleep) => world.set_asleep(machine_index, is_asleep)?,

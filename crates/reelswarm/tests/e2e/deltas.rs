@@ -13,12 +13,16 @@ const NEW_BYTES: usize = 300_000;
 fn start_group(workspace: &Workspace) -> [Node; 3] {
     let nodes = workspace.start_group(["sharer", "fetcher", "other"]);
     nodes[1..].iter().for_each(|node| drop(node.run_json(&["drain"])));
+    write_versions(workspace);
+    nodes[1].fetch_file(&nodes[0].publish_file(&["monday.mov"]), "base").expect_json();
+    nodes
+}
+
+fn write_versions(workspace: &Workspace) {
     workspace.write_source("monday.mov", BASE_BYTES);
     workspace.write_source("insert", NEW_BYTES);
     let (base, insert) = (workspace.read_file("monday.mov"), workspace.read_file("insert"));
     fs::write(workspace.get_path("final.mov"), [&base[4_000_003..], &insert, &base[77..4_000_000]].concat()).unwrap();
-    nodes[1].fetch_file(&nodes[0].publish_file(&["monday.mov"]), "base").expect_json();
-    nodes
 }
 
 fn count_received_bytes(node: &Node) -> usize {
@@ -56,6 +60,30 @@ fn replaced_file_is_a_candidate_after_many_later_shares() {
     }
     let file_id = sharer.publish_file(&["final.mov", "--replaces", "monday.mov"]);
     assert!(fetch_next_version(&workspace, &fetcher, &file_id) < NEW_BYTES + 2000);
+}
+
+#[test]
+fn base_is_a_file_of_the_same_project_or_of_the_group() {
+    for (base_option, next_option, is_delta) in [
+        ("--project=heron", "--project=heron", true),
+        ("--everyone", "--project=heron", true),
+        ("--project=heron", "--project=egret", false),
+        ("--project=heron", "--everyone", false),
+    ] {
+        let workspace = Workspace::new();
+        let [sharer, fetcher, other] = workspace.start_group(["sharer", "fetcher", "other"]);
+        [&fetcher, &other].iter().for_each(|node| drop(node.run_json(&["drain"])));
+        for project in ["heron", "egret"] {
+            sharer.run_json(&["project", "create", project]);
+            sharer.run_json(&["project", "add", project, "sharer", "fetcher"]);
+        }
+        write_versions(&workspace);
+        let base_id = sharer.publish_file(&["monday.mov", base_option]);
+        fetcher.wait_for_json(&["fetch", &base_id, "--output", "base"], |_| true);
+        let received_bytes =
+            fetch_next_version(&workspace, &fetcher, &sharer.publish_file(&["final.mov", next_option]));
+        assert_eq!(received_bytes < BASE_BYTES, is_delta, "{next_option} after {base_option}");
+    }
 }
 
 #[test]
