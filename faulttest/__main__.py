@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from faulttest import enrollment, relays, seals, settings
+from faulttest import enrollment, gateways, relays, seals, settings
 from faulttest.checker.report import report_history
 from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
@@ -53,6 +53,8 @@ SCENARIOS = {
     "seals": Scenario(seals.SealDriver, seals.select_profile, 8),
     # Four devices share, and two are storage devices.
     "versions": Scenario(VersionDriver, settings.select_profile_without_quota, 12),
+    # Two are gateways, and six are laptops.
+    "gateways": Scenario(gateways.GatewayDriver, gateways.select_profile, 12, 3),
     # Two are storage devices, and eight others each run one case of a damaged staging.
     "volumes": Scenario(volumes.VolumeDriver, volumes.select_profile, 12),
 }

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import threading
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -49,7 +50,7 @@ class Node:
         self.data_directory = cluster.get_data_directory(host)
         self.token_path = self.data_directory / "enrollment-token"
         self.listen_address = f"{host.address}:{PORT}"
-        self.is_roaming = profile.is_roaming
+        self.is_roaming, self._is_gateway = profile.is_roaming, profile.is_gateway
         # All daemons share one kernel, so they would otherwise detect a single machine.
         self.machine_name = f"machine{self.index}"
         # Empty while the machine has no identity. A name, as defined for `Call.device`, is never reused.
@@ -99,6 +100,8 @@ class Node:
         options = ["--site", f"site{self.host.site_index}", *address_options]
         if (call := self.run_command(*arguments, *options, phase=phase, device=device)).is_success:
             self.update_config(self._settings | {"machine": self.machine_name})
+            if self._is_gateway:
+                self.update_config({"gateway": True, "advertise": self.listen_address})
             self.start_daemon()
             self.device_id, self.device = call.reply["device_id"], device
 
@@ -113,11 +116,11 @@ class Node:
         self._cluster.enrolling_indexes.add(self.index)
         self.start_daemon()
 
-    def update_config(self, settings: dict[str, str]) -> None:
+    def update_config(self, settings: Mapping[str, str | bool]) -> None:
         path = self.data_directory / "config.toml"
         text = path.read_text()
         for key, value in settings.items():
-            text = re.sub(rf"(?m)^{key} *=.*\n", "", text) + f'\n{key} = "{value}"\n'
+            text = re.sub(rf"(?m)^{key} *=.*\n", "", text) + f"\n{key} = {json.dumps(value)}\n"
         write_durably(path, text.encode())
 
     def start_daemon(self) -> None:

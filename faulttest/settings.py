@@ -27,6 +27,7 @@ class MachineProfile:
     has_external_volume: bool = False
     # The device has no `listen`, and the machine can change its address.
     is_roaming: bool = False
+    is_gateway: bool = False
 
 
 def has_storage_role(node_index: int) -> bool:

@@ -8,6 +8,8 @@ from faulttest.history import ExitCode, Phase
 
 # A removal can reach its target before that signs anything, so a short run may have no unconfirmed entry.
 MAX_REMOVAL_COUNT_WITHOUT_EFFECTS = 3
+# More than the messages of a few seconds.
+MIN_FORWARDED_BYTES = 2_000_000
 
 
 def check_availability(model: Model) -> Iterator[Violation]:
@@ -49,6 +51,9 @@ def check_run_validity(model: Model) -> Iterator[Violation]:
     crowds = model.events["relayed_crowd"]
     if start.details["scenario"] == "relays" and not any(crowd.details["failed_relays"] for crowd in crowds):
         yield Violation(start, "no fault hit a device that was relaying a crowd's pieces")
+    has_forwarded = any(loss.details["forwarded_bytes"] > MIN_FORWARDED_BYTES for loss in model.events["gateway_loss"])
+    if start.details["scenario"] == "gateways" and not has_forwarded:
+        yield Violation(start, "no fault hit a gateway that was forwarding pieces")
     if start.details["scenario"] == "outputs":
         if all(event.details["has_sealed_copy"] for event in model.events["seeding"]):
             yield Violation(start, "no device seeded from an output alone")
