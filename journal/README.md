@@ -16,6 +16,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Slow uplinks in a crowd](uneven-crowds.md)
 - [Zones below the site](zones.md)
 - [Roles by outcome and by rate](roles-by-outcome.md)
+- [Devices that accept no connection, and gateways](unreachable-devices.md)
 - [Stripe relays](stripe-relays.md)
 - [Full speed between sites without BBR](site-lanes.md)
 - [Site links slower than the node links](slow-site-links.md)

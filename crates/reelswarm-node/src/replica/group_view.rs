@@ -1,6 +1,6 @@
 //! What the data path reads of the log. It never waits for the replica's lock, which a query or a bulk load can hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::num::NonZeroU64;
 use std::sync::{Arc, OnceLock};
@@ -25,6 +25,8 @@ pub struct GroupView {
     sites: Sites,
     devices: BTreeMap<DeviceId, Option<DeviceInfo>>,
     visited_sites: RwLock<BTreeMap<DeviceId, String>>,
+    /// The peers whose latest link has passed through a gateway.
+    forwarded_ids: RwLock<BTreeSet<DeviceId>>,
     roster: OnceLock<Arc<Roster>>,
 }
 
@@ -38,6 +40,7 @@ impl GroupView {
             sites: log.compute_sites(),
             visited_sites: RwLock::default(),
             devices,
+            forwarded_ids: RwLock::default(),
             roster: OnceLock::new(),
         }
     }
@@ -80,11 +83,12 @@ impl GroupView {
         if device_id == self.own_id { Some(&self.own_site) } else { Some(&self.get_device_info(device_id)?.site) }
     }
 
-    /// Compares the sites in which the two devices are, which for a visitor is not its own.
+    /// Compares the sites in which the two devices are, which for a visitor is not its own. A path through a gateway
+    /// leaves the site, whatever the labels are.
     pub fn is_same_site(&self, device_id: DeviceId) -> bool {
         let visited_sites = self.visited_sites.read();
         let get_present_site = |id| visited_sites.get(&id).map(String::as_str).or_else(|| self.get_site(id));
-        get_present_site(device_id) == get_present_site(self.own_id)
+        get_present_site(device_id) == get_present_site(self.own_id) && !self.forwarded_ids.read().contains(&device_id)
     }
 
     pub fn get_visited_site(&self, device_id: DeviceId) -> Option<String> {
@@ -96,7 +100,12 @@ impl GroupView {
         self.iter_peer_infos().find(|(_, info)| info.site == site).map(|(device_id, _)| device_id)
     }
 
+    /// A peer has no `ip` if its link passes through a gateway.
     pub(super) fn update_visit(&self, device_id: DeviceId, ip: Option<IpAddr>) {
+        match ip.is_none() && device_id != self.own_id {
+            true => self.forwarded_ids.write().insert(device_id),
+            false => self.forwarded_ids.write().remove(&device_id),
+        };
         let site =
             self.get_device_info(device_id).zip(ip).and_then(|(info, ip)| find_visited_site(&self.sites, info, ip));
         // A site without devices of its own has no coordinator.

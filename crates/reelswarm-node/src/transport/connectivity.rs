@@ -31,6 +31,8 @@ const TEST_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConnectivityStatus {
     pub access: InboundAccess,
+    /// The gateways that this device would use.
+    pub gateway_ids: Vec<DeviceId>,
     /// The devices through which others reach this one, if `access` is `Indirect`.
     pub broker_ids: Vec<DeviceId>,
     /// Links of this device that pass through a gateway.
@@ -81,6 +83,7 @@ impl Transport {
         let (shared, routes) = (&self.0, list_open_routes(&self.0));
         ConnectivityStatus {
             access: shared.connectivity.get_access(),
+            gateway_ids: shared.directory.get_roster().list_gateways(shared.own_id),
             broker_ids: shared.connectivity.registrar.lock().list_confirmed_brokers(),
             forwarded_link_count: routes.iter().filter(|(_, route)| route.has_gateway()).count(),
             forwarded_connection_count: shared.forwarded_connections.count_connections(),

@@ -250,6 +250,8 @@ impl Exchange {
         let peer_index = opening_index.unwrap_or_else(|| self.add_peer(peer_id, context));
         self.peers[peer_index].is_open = true;
         self.peers[peer_index].is_source = is_source;
+        // The link, which has opened by now, shows where the peer is.
+        self.peers[peer_index].is_same_site = context.directory.is_same_site(peer_id);
         if opening_index.is_none() {
             self.send_open(peer_index, true, context);
         }

@@ -6,10 +6,10 @@ use reelswarm_log::InboundAccess;
 use crate::api::messages::{Check, Severity};
 use crate::catalog::NamedDevice;
 use crate::replica::ReplicaHandle;
-use crate::transport::{ConnectivityStatus, PeerDirectory};
+use crate::transport::ConnectivityStatus;
 
 pub(super) fn check_connectivity(replica: &ReplicaHandle, status: &ConnectivityStatus) -> Check {
-    let gateway_ids = replica.get_roster().list_gateways(replica.device_id());
+    let gateway_ids = &status.gateway_ids;
     let name_devices = |ids: &[_]| {
         replica.read_log(|log| Vec::from_iter(ids.iter().map(|id| NamedDevice::new(log, *id).to_string()))).join(", ")
     };
@@ -17,7 +17,13 @@ pub(super) fn check_connectivity(replica: &ReplicaHandle, status: &ConnectivityS
     let route =
         format!("this device accepts no connection; others reach it through {}", name_devices(&status.broker_ids));
     let (severity, message) = match status.access {
-        InboundAccess::Direct => (Severity::Ok, "no device has failed to dial this one".to_owned()),
+        InboundAccess::Direct if gateway_ids.is_empty() => {
+            (Severity::Ok, "others dial this device directly".to_owned())
+        }
+        InboundAccess::Direct => (
+            Severity::Ok,
+            format!("others dial this device directly; its tokens name the gateways {}", name_devices(gateway_ids)),
+        ),
         InboundAccess::Gateway => {
             let (count, size) = (status.forwarded_connection_count, ByteSize(status.forwarded_bytes).display().si());
             (

@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
+use reelswarm_log::InboundAccess;
 use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 
 use super::connectivity::check_connectivity;
@@ -169,14 +170,16 @@ async fn check_address(services: &Services) -> Check {
     Check::new("address", severity, format!("{address} {finding}"))
 }
 
-/// Dials the storage devices of `site` and a sample of the others. Only a workstation is expected to be asleep.
+/// Dials the storage devices and gateways of `site`, and a sample of the others. Only a workstation is expected to be asleep.
 async fn probe_site(rpc: &RpcClient, site: String, mut devices: Vec<DeviceId>) -> Vec<Check> {
     let group = rpc.replica().get_group_view();
     let is_storage = |device_id| group.get_device_info(device_id).is_some_and(|info| info.is_storage);
+    let is_gateway = |device_id| group.get_access(device_id) == InboundAccess::Gateway;
+    let is_server = |device_id| is_storage(device_id) || is_gateway(device_id);
     devices.retain(|device_id| *device_id != rpc.replica().device_id());
     devices.shuffle(&mut rand::rng());
-    devices.sort_by_cached_key(|&device_id| (!is_storage(device_id), !rpc.replica().is_reachable(device_id)));
-    devices.truncate(devices.partition_point(|&device_id| is_storage(device_id)).max(PROBED_DEVICE_COUNT));
+    devices.sort_by_cached_key(|&device_id| (!is_server(device_id), !rpc.replica().is_reachable(device_id)));
+    devices.truncate(devices.partition_point(|&device_id| is_server(device_id)).max(PROBED_DEVICE_COUNT));
     let results = join_all(devices.iter().map(|&device_id| rpc.diagnose_path(device_id))).await;
     let answer_count =
         results.iter().filter(|result| matches!(result, Ok(()) | Err(PathFault::LargePacketsDropped))).count();
@@ -194,6 +197,7 @@ async fn probe_site(rpc: &RpcClient, site: String, mut devices: Vec<DeviceId>) -
         let (fault, device) = (result.err()?, rpc.replica().read_log(|log| NamedDevice::new(log, device_id)));
         let (severity, role) = match fault {
             _ if is_storage(device_id) => (Severity::Warning, "storage device"),
+            _ if is_gateway(device_id) => (Severity::Warning, "gateway"),
             PathFault::LargePacketsDropped => (Severity::Warning, "device"),
             // An admin gets the full list from `check_failing_devices`, instead of this sample.
             _ if rpc.replica().is_admin(rpc.replica().device_id()) => return None,
