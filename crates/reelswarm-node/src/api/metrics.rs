@@ -92,6 +92,7 @@ pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeEr
         ("stored_bytes", "Ciphertext in the piece store.", Some(status.stored_bytes)),
         ("pinned_bytes", "Ciphertext in pinned copies.", Some(status.pinned_bytes)),
         ("relayed_bytes_total", "Bytes sent as a relay.", Some(services.transfers.get_relay_status().uploaded_bytes)),
+        ("forwarded_bytes_total", "Bytes forwarded as a gateway.", Some(status.connectivity.forwarded_bytes)),
         ("quota_bytes", "The configured quota.", status.quota_bytes),
         ("store_free_bytes", "Free space on the volume of the piece store.", free_bytes.ok()),
     ];

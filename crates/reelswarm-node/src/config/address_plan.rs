@@ -9,6 +9,9 @@ use crate::network::{
     InterfaceKind, LocalAddress, find_local_address, list_local_addresses, merge_addresses, select_usable_addresses,
 };
 
+/// Beside `advertise`.
+const MAX_GATEWAY_ADDRESS_COUNT: usize = 3;
+
 pub(crate) struct AddressPlan {
     pub listen_addresses: Vec<SocketAddr>,
     /// The `HOST:PORT` strings of the `DeviceInfo`.
@@ -27,7 +30,12 @@ impl AddressPlan {
             _ => Self::select_addresses(config, sites, published, witnessed_ips),
         };
         if let Some(address) = config.get_advertised_address() {
-            plan.published_addresses = vec![address];
+            // The studio's own machines may not reach the public address of a gateway.
+            let own_addresses =
+                plan.usable_addresses.iter().filter(|_| config.is_gateway).take(MAX_GATEWAY_ADDRESS_COUNT);
+            let own_addresses = own_addresses.map(|own| SocketAddr::new(own.ip, config.get_port()).to_string());
+            let own_addresses = Vec::from_iter(own_addresses.filter(|own| *own != address));
+            plan.published_addresses = [vec![address], own_addresses].concat();
             plan.unknown_ips.clear();
         }
         plan

@@ -22,11 +22,12 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// One tester may have a firewall of its own.
 const SUFFICIENT_FAILURE_COUNT: usize = 2;
 const CONCLUSIVE_TESTER_COUNT: usize = 4;
-/// Their failures count, in case the conclusive testers are asleep.
+/// Those of this site have links already, and their failures count. So they follow the first conclusive tester.
 const OTHER_TESTER_COUNT: usize = 2;
-/// The time until the next tester is asked. The second follows sooner, because a failure needs two.
-const FIRST_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
-const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// The time until the next tester is asked, while too few for a failure have a link and so are known to be dialing.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// Covers the dial of a tester in another site, and its own dial.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A failure is tested again after this time. Until it has recurred, one success withdraws it.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(30);
 /// After that it stays published for this long, so a laptop that commutes between home and office writes one entry.
@@ -39,7 +40,7 @@ struct Test {
     unasked_testers: Vec<DeviceId>,
     pending_testers: Vec<DeviceId>,
     failure_count: usize,
-    next_request_time: Duration,
+    request_time: Option<Duration>,
 }
 
 pub struct InboundMonitor {
@@ -148,9 +149,6 @@ impl InboundMonitor {
         if test.pending_testers.extract_if(.., |other| *other == tester).count() == 0 {
             return;
         }
-        if test.pending_testers.is_empty() {
-            test.next_request_time = now;
-        }
         test.failure_count += usize::from(outcome == TestOutcome::Failed);
         if test.failure_count >= SUFFICIENT_FAILURE_COUNT {
             self.record_failure(now);
@@ -178,12 +176,17 @@ impl InboundMonitor {
         if self.test.is_none() && now >= self.next_test_time && !linked_peers.is_empty() {
             let unasked_testers = self.select_testers(roster, linked_peers, rng);
             self.test =
-                Some(Test { unasked_testers, pending_testers: Vec::new(), failure_count: 0, next_request_time: now });
+                Some(Test { unasked_testers, pending_testers: Vec::new(), failure_count: 0, request_time: None });
         }
-        let test = self.test.as_mut().filter(|test| now >= test.next_request_time)?;
+        let test = self.test.as_mut()?;
+        let dialing_count = test.pending_testers.iter().filter(|tester| linked_peers.contains(tester)).count();
+        let needs_tester = test.failure_count + dialing_count < SUFFICIENT_FAILURE_COUNT;
+        let delay = if needs_tester && !test.unasked_testers.is_empty() { REQUEST_INTERVAL } else { REPORT_TIMEOUT };
+        if !test.pending_testers.is_empty() && test.request_time.is_some_and(|time| now < time + delay) {
+            return None;
+        }
         if let Some(tester) = test.unasked_testers.pop() {
-            let is_first = test.pending_testers.is_empty() && !test.unasked_testers.is_empty();
-            test.next_request_time = now + if is_first { FIRST_REQUEST_INTERVAL } else { REQUEST_INTERVAL };
+            test.request_time = Some(now);
             test.pending_testers.push(tester);
             return Some(tester);
         }
@@ -205,8 +208,9 @@ impl InboundMonitor {
             let testers = testers.iter().rev().filter(move |(_, weight)| (*weight == top_weight) == is_conclusive);
             testers.filter(move |(_, weight)| is_conclusive || *weight > 0).map(|(id, _)| *id).take(count)
         };
-        let mut selection =
-            Vec::from_iter(select(true, CONCLUSIVE_TESTER_COUNT).chain(select(false, OTHER_TESTER_COUNT)));
+        let mut selection = Vec::from_iter(select(true, CONCLUSIVE_TESTER_COUNT));
+        let index = selection.len().min(1);
+        selection.splice(index..index, select(false, OTHER_TESTER_COUNT));
         selection.reverse();
         selection
     }
