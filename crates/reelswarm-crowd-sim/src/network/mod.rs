@@ -156,7 +156,7 @@ impl Network {
         let is_blocked = [node, peer].iter().all(|node| self.router.group.firewalled_nodes.contains(node));
         match (packet.kind, host.state) {
             (PacketKind::Data, NodeState::Asleep) => return self.router.drop_packet(packet, now_s),
-            (PacketKind::Data, _) if is_blocked && endpoint.is_none() && destination.nonce.is_none() => {
+            (PacketKind::Data, _) if is_blocked => {
                 return self.router.drop_packet(packet, now_s);
             }
             (PacketKind::Data, NodeState::Awake) if is_acceptable && peer_nonce == source.nonce => {}

@@ -152,7 +152,7 @@ pub async fn print_config(directory: &DataDirectory, format: Format) -> CommandR
         ("port", (json!(config.get_port()), config.get_port().to_string())),
         ("networks", describe_list(config.networks.iter().map(ToString::to_string).collect())),
         ("advertise", describe_address(config.get_advertised_address().or(listen.filter(|_| !is_wildcard)))),
-        ("gateway", config.is_gateway.into()),
+        ("gateway", (json!(config.is_gateway), config.is_gateway.to_string())),
         ("store_directory", describe_text(config.resolve_store_path(directory).display().to_string())),
         ("quota", describe_limit(config.quota_bytes, "")),
         ("storage_role", describe_text(format_variant(config.storage_role))),
