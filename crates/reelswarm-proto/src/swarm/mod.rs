@@ -18,6 +18,7 @@ mod download;
 mod exchange;
 mod import_fitness;
 mod importer_judge;
+mod indirect_peers;
 mod interest_policy;
 mod link_scheduler;
 mod log_precedence;
