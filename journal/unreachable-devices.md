@@ -1,1 +1,70 @@
-# Devices that accept no connection
+# Devices that accept no connection, and gateways
+
+## The problem
+
+Every device had to be able to dial every other. A callback existed, but only on an open link and only for guest requests.
+
+| Situation | Before |
+|---|---|
+| The sharer is behind NAT | 1.5 to 2.0 times the bound at `8964bde` |
+| Half of each site is behind firewalls | 1.5 to 2.7, because coordinators and importers were chosen among them |
+| A laptop reaches one exposed machine | It could not join, never saw `saved`, and fetched only what that machine held |
+
+[The format](../docs/formats/connectivity.md) has the rules. All of it sits under one function, `dial_device`, so no caller changed.
+
+## Decisions
+
+These were decided by reasoning, and the alternatives were not built.
+
+**The result of the test is published.** The first proposal kept it local: every dial that took 0.5 s would ask a forwarder. But a sleeping laptop
+looks the same, so each dial of a sleeper would cost further requests, and a coordinator's race could not skip such devices. With the flag in the log, a group
+without such a device dials exactly as before. The price is I5, since a laptop that commutes would write two entries a day. So a confirmed failure stays for 24 hours, and the
+flag only adds routes: the addresses are still dialed first.
+
+**It is a pseudo-address, not a new kind of entry.** Earlier releases keep unknown kinds forever, and a joiner's contacts carry only admissions and `DeviceInfo`. A
+string without a port fails to parse in every release, and the conversion is lossless, so the same entries are valid.
+
+**A broker has no table.** A device is registered where it has an open link, so there is no lease, and a restart of the broker needs no rule. Publishing the brokers,
+as libp2p does with relays, would write an entry whenever one sleeps. The ranking depends on the site and not on the device, so a fetcher needs one link for all of its neighbours.
+
+**Only a report is a failure.** If the device timed its own test, a pause or a partition would flag it. The tester times only the TCP connect, which the kernel answers also for a paused daemon.
+Two laptops in one home reach each other, so a success counts only from another site or a gateway.
+
+**A gateway proves the target before it forwards.** A plain TCP connect to the published address would be simpler, and would let any member use the gateway as a proxy
+into the studio. **A joiner's pass is signed, not looked up.** Asking the inviter would honour revocations, but the token ID is in the log, and strangers could make the gateway dial.
+
+**Sampling had to change.** A device alone in its site probes a random device every second, and each link then idles for 60 s. 200 such laptops would have kept 12,000 forwarded
+connections open. They now sample every 10 s, and other devices skip them.
+
+**A forwarded link counts as one to another site.** Otherwise a London laptop at home, or two firewalled desktops, would be mesh neighbours, and their pieces would cross the site link unbudgeted.
+
+## The crowd behind firewalls
+
+With reverse dials and without roles for such devices, the last fetcher still needed 1.71 on real daemons.
+
+The first guess was that the crowd had started before the flags were published. The test did take up to 8 s, because it waited 2 s for each tester, and half of them were behind firewalls too.
+That is fixed, but a run that waited for all flags took 1.76. The simulator showed 1.04 to 1.11, and was wrong: it let two firewalled nodes connect if both dialed at once.
+
+The link counters had the cause. Every reachable fetcher's uplink was at 96%, and those behind firewalls at 40%. The latter can be supplied only by the former, who also supplied each other.
+
+| Simulated `firewalls`, seeds 1 to 4 | Median | Last |
+|---|---|---|
+| No roles for indirect devices | 1.47, 1.48, 1.33, 1.33 | 1.78, 1.65, 1.83, 1.84 |
+| Defer a direct neighbour that is ahead of an indirect one (kept) | 1.39, 1.32, 1.12, 1.16 | 1.60, 1.43, 1.65, 1.63 |
+| Defer all direct neighbours instead | 1.35, 1.31, 1.11, 1.14 | 1.61, 1.44, 1.72, 1.66 |
+| The kept rule, and indirect devices may import in the sharer's site (kept) | 1.16, 1.17, 1.11, 1.14 | 1.44, 1.51, 1.68, 1.17 |
+| Both, and direct ones leave those imports to them | 1.14, 1.04, 1.12, 1.10 | 1.43, 1.43, 1.67, 1.11 |
+
+The last row needs a further threshold for a small gain. [The patch](unreachable-devices.patch) has all variants.
+
+## Results
+
+## What remains
+
+- **The last fetcher of `firewalls` misses 1.25.** A site with four reachable fetchers and six others needs its idle reachable machines, but a relay takes one stripe, and its uplink was half idle.
+  Relays that take several stripes, or that are fed by indirect fetchers, are the next step. The coordinator also introduces indirect fetchers to each other.
+- A gateway that goes silent is noticed only by the link's timeout. A link through it could close as soon as the direct link to that gateway does.
+- A removed device is not forwarded, so its rescue needs a direct path or a gateway as its receiver.
+- A gateway that may not dial into the studio would need the studio's machines to register too.
+- A forwarded link moves to a direct route only when it closes or the source address changes.
+- Nothing has run with hundreds of laptops on one gateway. The web page does not show the access, and the connectivity messages have no test vectors.

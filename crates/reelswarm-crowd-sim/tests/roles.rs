@@ -39,3 +39,19 @@ fn fast_fetchers_finish_early_and_the_slow_ones_keep_their_rate() {
         assert!(if is_fast(node) { fetch.completion_s.is_some() } else { fetch.progress_s.len() >= 2 }, "node={node}");
     }
 }
+
+#[test]
+fn devices_behind_firewalls_supply_the_others() {
+    let sites = vec![Site { node_links: vec![create_link(6.0); 12], ..Site::default() }];
+    let arrivals_s = (1..12).map(|node| (node, 0.0)).collect();
+    let shares = vec![Share { size_bytes: 16_000_000, arrivals_s, ..Share::default() }];
+    let plan =
+        Plan { seed: 1, timeout_s: 400.0, sites, shares, firewalled_nodes: (6..12).collect(), ..Plan::default() };
+    let report = simulate_plan(&plan).unwrap().shares.remove(0);
+    assert!(report.fetches.values().all(|fetch| fetch.completion_s.is_some()));
+    let count_pieces = |is_sender_firewalled: bool| -> u32 {
+        let counts = report.piece_counts.iter().filter(|(from, to, _)| *to < 6 && (*from >= 6) == is_sender_firewalled);
+        counts.map(|(_, _, count)| count).sum()
+    };
+    assert!(count_pieces(true) > 3 * count_pieces(false), "{} and {}", count_pieces(true), count_pieces(false));
+}
