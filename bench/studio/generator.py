@@ -214,23 +214,27 @@ FEATURES: dict[str, tuple[float, Callable[[Draft, Random], None]]] = {
     "late": (0.5, add_late_fetchers),
 }
 OPTIONAL_FEATURES = [name for name in FEATURES if name != "cut"]
-# A studio of this many machines has site links of 10 and all features. Only "narrow" keeps its probability.
-FULL_MACHINE_COUNT = 1000
+# By the number of machines, the sites of the studios that resemble the main job. They have site links of 10 and all
+# features. Only "narrow" keeps its probability.
+FULL_SITE_COUNTS = {200: 2, 2000: 6}
 
 
 def generate_studio(
     machine_count: int, fetcher_count: int, scale: StudioScale, seed: int, omitted_features: Collection[str] = ()
 ) -> Studio:
     rng = Random(f"{seed} sites")
-    site_count = rng.randint(2, 3) if machine_count < 150 else rng.randint(3, 5) if machine_count < 800 else 6
-    sites, wan_factors = [], (10,) if machine_count >= FULL_MACHINE_COUNT else (2, 4, 10, 10)
+    is_full = machine_count in FULL_SITE_COUNTS
+    site_count = FULL_SITE_COUNTS.get(machine_count) or (
+        rng.randint(2, 3) if machine_count < 150 else rng.randint(3, 5)
+    )
+    sites, wan_factors = [], (10,) if is_full else (2, 4, 10, 10)
     for size in split_geometrically(machine_count, site_count, rng.uniform(1, 6)):
         wan, delay_ms = scale.create_link(rng.choice(wan_factors)), round(rng.uniform(*SITE_DELAY_RANGE_MS), 2)
         sites.append(Site(wan, [scale.create_link()] * size, delay_ms))
     draft = Draft(Studio(sites), scale, rng.sample(range(machine_count), machine_count), fetcher_count)
     for name, (probability, add_feature) in FEATURES.items():
         rng = Random(f"{seed} {name}")
-        is_selected = rng.random() < probability or (machine_count >= FULL_MACHINE_COUNT and name != "narrow")
+        is_selected = rng.random() < probability or (is_full and name != "narrow")
         if is_selected and name not in omitted_features:
             add_feature(draft, rng)
     return draft.studio

@@ -97,3 +97,20 @@ def format_score(score: Result) -> str:
         copies = [f"{key} " + "-".join(f"{count:.1f}" for count in counts) for key, counts in share["copies"].items()]
         parts.append(" ".join(words) + (f" ({', '.join(copies)})" if copies else ""))
     return " | ".join(parts)
+
+
+def format_summary(scores: list[Result]) -> str:
+    """Returns one line for each class of each share: the mean p50, and the median, mean and worst of the last."""
+    ratios = defaultdict(list)
+    for score in scores:
+        for name, share in score["shares"].items():
+            for key, percentiles in share["ratios"].items():
+                ratios[name, key].append(percentiles)
+    lines = []
+    for (name, key), runs in sorted(ratios.items()):
+        lasts = [percentiles[-1] for percentiles in runs]
+        lines.append(
+            f"{name} {key}, {len(runs)} runs: mean p50 {statistics.mean(run[0] for run in runs):.2f}; "
+            f"last: median {statistics.median(lasts):.2f}, mean {statistics.mean(lasts):.2f}, worst {max(lasts):.2f}"
+        )
+    return "\n".join(lines)

@@ -29,6 +29,7 @@ class GeneratedSize(NamedTuple):
 GENERATED_SIZES = {
     "studio-60": GeneratedSize(60, 42, StudioScale(8, 72), StudioScale(200, 3000)),
     "studio-150": GeneratedSize(150, 90, StudioScale(5, 72), StudioScale(200, 3000)),
+    "studio-200": GeneratedSize(200, 80, StudioScale(5, 72), StudioScale(200, 2000)),
     "studio-500": GeneratedSize(500, 250, StudioScale(3, 32), StudioScale(200, 3000)),
     "studio-2000": GeneratedSize(2000, 800, StudioScale(3, 32), StudioScale(1000, 60_000)),
 }

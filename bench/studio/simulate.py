@@ -18,7 +18,7 @@ from bench.bounds import compute_bounds
 from bench.report import Result, format_json, has_failure
 from bench.studio.description import Studio
 from bench.studio.routes import Hop, Routes
-from bench.studio.score import ShareOutcome, format_score, list_fetches, score_outcomes
+from bench.studio.score import ShareOutcome, format_score, format_summary, list_fetches, score_outcomes
 from bench.studio.selection import STUDIO_NAMES, add_studio_options, build_studio
 from bench.studio.viewers import add_viewer_options, format_viewings, score_viewings, select_viewers
 
@@ -55,6 +55,7 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--real-scale", action="store_true", help="use the rates and sizes of `bench.studio.run`")
     parser.add_argument("--jobs", type=int, default=4, help="simulator processes at a time")
     parser.add_argument("--json", action="store_true", help="print JSON lines")
+    parser.add_argument("--summary", action="store_true", help="end with one line for each class, over all runs")
     parser.add_argument("--details", type=Path, metavar="DIR", help="write each plan, report and list of fetches")
     return parser
 
@@ -126,14 +127,16 @@ def main() -> int:
     parser = create_parser()
     arguments = parser.parse_args()
     runs = [(name, seed) for name in match_names(parser, arguments.studios, STUDIO_NAMES) for seed in arguments.seeds]
-    has_failed = False
+    results = []
     with ThreadPoolExecutor(arguments.jobs) as pool:
         for result in pool.map(lambda run: simulate_studio(arguments, *run), runs):
             line = f"{result['studio']} {result['seed']} [{result['run_s']:.0f}s] {format_score(result)}"
             line += f" | {format_viewings(result['viewers'])}" if "viewers" in result else ""
             print(format_json(result) if arguments.json else line, flush=True)
-            has_failed |= has_failure(result)
-    return int(has_failed)
+            results.append(result)
+    if arguments.summary:
+        print(format_summary(results))
+    return int(any(map(has_failure, results)))
 
 
 if __name__ == "__main__":

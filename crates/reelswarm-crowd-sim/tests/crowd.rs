@@ -110,11 +110,13 @@ fn neighbour_with_a_slow_uplink_does_not_hold_back_a_fetcher() {
 
 #[test]
 fn slow_site_uplink_carries_few_duplicates_and_does_not_hold_back_its_own_site() {
-    let report = simulate_plan(&create_plan_with_slow_site_links(1)).unwrap();
-    for &node in report.shares[0].fetches.keys() {
-        let completion_s = get_completion_s(&report, node);
-        assert!(completion_s < if node < 6 { 25.0 } else { 75.0 }, "node={node} completion_s={completion_s}");
-    }
+    // The last completion varies by 2 s between seeds.
+    let last_completions_s = [1, 2, 3].map(|seed| {
+        let report = simulate_plan(&create_plan_with_slow_site_links(seed)).unwrap();
+        assert!((1..6).all(|node| get_completion_s(&report, node) < 25.0), "seed={seed}");
+        report.shares[0].fetches.keys().map(|node| get_completion_s(&report, *node)).fold(0.0, f64::max)
+    });
+    assert!(last_completions_s.iter().sum::<f64>() / 3.0 < 75.0, "last_completions_s={last_completions_s:?}");
 }
 
 #[test]

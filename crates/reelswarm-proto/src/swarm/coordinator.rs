@@ -100,13 +100,17 @@ impl Coordinator {
         let known_zone = self.roles.members().get(&device).map(|member| member.profile.zone);
         let mut profile = report.as_ref().map_or(Profile::UNKNOWN, |report| report.profile);
         let lagging_stripes = report.as_ref().map_or(Stripes::NONE, |report| report.lagging_stripes);
+        let needs_suppliers = report.as_ref().is_some_and(|report| report.needs_suppliers);
         // A report that was sent before its sender learned of a move has the latencies of the previous zone.
         if let Some(report) = report.filter(|_| known_zone.is_none_or(|zone| zone == profile.zone)) {
             self.learner.record_report(device, &report.paths);
+            self.learner.record_rate(device, report.download_rate);
         }
         profile.zone = known_zone.unwrap_or(profile.zone);
-        self.roles
-            .insert_member(device, self.judge.limit_member(device, Member { import_weight, profile, lagging_stripes }));
+        self.roles.insert_member(
+            device,
+            self.judge.limit_member(device, Member { import_weight, profile, lagging_stripes, needs_suppliers }),
+        );
         let fetcher = self.fetchers.entry(device).or_insert(Fetcher { sent_time: context.now, ..Fetcher::default() });
         // Repeating the importers lets the fetcher reopen the exchanges that a partition closed.
         if context.now > fetcher.sent_time + TABLE_INTERVAL {

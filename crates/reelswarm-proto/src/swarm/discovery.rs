@@ -13,11 +13,10 @@ use super::Context;
 use super::delta::DeltaMode;
 use super::direct_import::{DirectImport, MAX_IMPORT_DELAY};
 use super::exchange::Exchange;
-use super::import_fitness::{ImportFitness, MIN_IMPORT_WEIGHT};
-use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage, ZoneAssignment};
+use super::message::{Assignment, MAX_IMPORT_WEIGHT, MIN_IMPORT_WEIGHT, SwarmId, SwarmMessage, ZoneAssignment};
 use super::peer::Peer;
 use super::piece_set::Stripes;
-use super::profile::ZoneId;
+use super::profile::{Profile, ZoneId};
 use super::relay_roster::MIN_FETCHER_COUNT;
 use super::rendezvous::Rendezvous;
 use super::reporter::Reporter;
@@ -64,7 +63,6 @@ pub struct Discovery {
     fetcher_count: u32,
     last_announce_time: Option<Duration>,
     announced_weight: u8,
-    fitness: ImportFitness,
     /// This fetcher's position, from 0 to 1, in the order in which a stalled site starts to import.
     stall_rank: f64,
     last_stall_time: Duration,
@@ -99,7 +97,6 @@ impl Discovery {
             fetcher_count: 1,
             last_announce_time: None,
             announced_weight: MAX_IMPORT_WEIGHT,
-            fitness: ImportFitness::new(),
             stall_rank: context.rng.random(),
             last_stall_time: context.now,
             stall_duration: 2 * STALL_TIMEOUT,
@@ -190,8 +187,8 @@ impl Discovery {
 
     fn announce(&mut self, exchange: &mut Exchange, context: &mut Context<'_>) {
         let now = context.now;
-        self.reporter.monitor.update_sample(exchange, context);
-        let import_weight = self.measure_import_weight(exchange, context);
+        self.reporter.monitor.update_sample(exchange, now);
+        let import_weight = self.get_import_weight(exchange, context);
         let missing_neighbour_count = match self.last_announce_time {
             None => INITIAL_NEIGHBOUR_COUNT,
             Some(_) => self.count_missing_neighbours(exchange),
@@ -244,8 +241,8 @@ impl Discovery {
     }
 
     /// Returns 0 if the device would relay nothing worth a dial to another site.
-    fn measure_import_weight(&mut self, exchange: &Exchange, context: &Context<'_>) -> u8 {
-        match self.fitness.measure_weight(exchange, self.zone.is_some(), context) {
+    fn get_import_weight(&self, exchange: &Exchange, context: &Context<'_>) -> u8 {
+        match exchange.profile {
             _ if exchange.has_slow_uplink => 0,
             // With a weight, its site asks for the importers of the other sites, which relieve the sharer.
             _ if exchange.is_partial() => self.is_scarce.into(),
@@ -253,7 +250,8 @@ impl Discovery {
             _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
             _ if exchange.delta_mode == DeltaMode::LackingBase => MIN_IMPORT_WEIGHT,
             _ if !exchange.can_import(context) => MIN_IMPORT_WEIGHT,
-            weight => weight,
+            Profile { is_behind: true, .. } => MIN_IMPORT_WEIGHT,
+            _ => MAX_IMPORT_WEIGHT,
         }
     }
 

@@ -13,16 +13,18 @@ use super::peer::{Peer, PieceInFlight, remove_piece};
 use super::peer_table::{PeerMask, PeerTotals};
 use super::piece_picker::Candidates;
 use super::piece_set::Stripes;
+use super::sender_choice::SenderLatency;
 use super::window::Route;
 
 /// One slow lane among many must not stop its peer. The claims of a frozen peer all become late.
 const CLAIMS_PER_LATE_CLAIM: usize = 2;
-/// A source in another site may have this many claims however many are late.
+/// A source in another site may have this many claims however many are late. So may a slower sender
+/// while faster ones have offers.
 const MIN_REMOTE_CLAIM_COUNT: usize = 2;
 /// A peer in another site has nothing more to send once it has been silent for this time and this many round trips.
 const MIN_IDLE_SECONDS: f64 = 0.3;
 const IDLE_ROUND_TRIPS: f64 = 4.0;
-/// A relay claims only pieces that at least this many of its neighbours lack.
+/// A relay claims only pieces that at least this many neighbours in its zone lack.
 const MIN_RELAY_RECEIVER_COUNT: usize = 3;
 
 impl Exchange {
@@ -57,6 +59,7 @@ impl Exchange {
         let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
         let (delay, latency_seconds) = (link.record_arrival(header.send_time, now), (now - claim.time).as_secs_f64());
         peer.piece_delay = Some(delay);
+        peer.latency = Some(SenderLatency::add_sample(peer.latency, latency_seconds, now));
         // The sender learns its rate from these reports, which would otherwise wait for the next message.
         if !self.capacity.has_sufficient_samples() {
             peer.pending_update.queueing_ms = Some(0);
@@ -98,16 +101,7 @@ impl Exchange {
             {
                 let peer = &self.peers[peer_index];
                 let route = peer.get_route(self.is_source);
-                let is_full = if peer.is_in_other_zone {
-                    self.is_zone_window_full(mesh_size)
-                } else if peer.is_mesh() && peer.rate_order.is_gt() {
-                    // Whatever faster neighbours can spare relieves the slower ones, whose links may be one medium.
-                    let faster_peers = self.peers.iter().filter(|peer| peer.is_mesh() && peer.rate_order.is_gt());
-                    faster_peers.map(|peer| peer.claims.len()).sum::<usize>() >= mesh_size
-                } else {
-                    peer.is_mesh() && claim_counts[Route::Mesh as usize] >= mesh_size
-                };
-                let is_busy = is_paused || is_full;
+                let is_busy = is_paused || (peer.is_mesh() && self.is_mesh_window_full(peer, mesh_size));
                 let answer = self.answer_offer(peer_index, is_busy, context);
                 claim_counts[route as usize] += usize::from(matches!(answer, Answer::Claim(_)));
                 self.peers[peer_index].pending_update.answers.push(answer);
@@ -126,39 +120,32 @@ impl Exchange {
                 && context.budgets.request_tokens(self.get_flow_key(Direction::Down, peer), context.now)
         };
         let senders = senders.map(|index| (index, &self.peers[index])).filter(|(_, peer)| can_answer(peer));
-        senders
-            .min_by_key(|(_, peer)| (peer.is_mesh(), peer.is_in_zone(), peer.claims.len(), peer.last_message_time))
-            .map(|(peer_index, _)| peer_index)
+        let rank_sender = |(_, peer): &(usize, &Peer)| {
+            let is_slow = peer.rate_order.is_lt() && peer.claims.len() >= MIN_REMOTE_CLAIM_COUNT;
+            (peer.is_mesh(), peer.is_in_zone(), is_slow, peer.claims.len(), peer.last_message_time)
+        };
+        senders.min_by_key(rank_sender).map(|(peer_index, _)| peer_index)
     }
 
     fn answer_offer(&mut self, peer_index: usize, is_busy: bool, context: &mut Context<'_>) -> Answer {
         let suggested_index = self.peers[peer_index].received_offers.pop_front().flatten();
         let (sender, now) = (&self.peers[peer_index], context.now);
-        // A piece that has entered the site or the zone is not imported again. A reader also spares a source in its own site.
-        let spares_sender = sender.is_source && self.is_selective();
-        let is_import = !sender.is_same_site || spares_sender;
-        let is_closer = |peer: &&Peer| {
-            // A source is the only supply of the fast fetchers elsewhere, so slow ones leave it to them.
-            let is_spare_holder =
-                sender.is_source && peer.rate_order.is_gt() && peer.is_holder(self.layout.piece_count());
-            (is_import || is_spare_holder || (sender.is_in_other_zone && !sender.is_probed() && peer.is_in_zone()))
-                && !self.is_mesh_stalled
-                && peer.is_reliable_neighbour(now)
-        };
+        let closer_sets = || self.iterate_closer_peers(sender, now).map(|peer| &peer.pieces);
         // Rarity counts only among the peers that could get the piece from this device next.
         let is_competitor = |peer: &&Peer| {
             peer.is_mesh() == sender.is_mesh()
                 && peer.interest.stripes != Stripes::NONE
-                && !peer.interest.has_slow_uplink
+                && !peer.has_costly_uplink()
+                && !self.prefers_common_pieces(sender)
         };
         let candidates = Candidates {
             sender_pieces: &sender.pieces,
             stripes: sender.sent_interest.stripes,
             suggested_index,
-            prefers_suggestion: spares_sender && self.peers.iter().any(|peer| is_closer(&peer)),
+            prefers_suggestion: sender.is_source && self.is_selective() && closer_sets().next().is_some(),
             // Readers that all claimed their read-ahead in order would have nothing to give each other.
             max_deadline: if self.is_partial() && sender.is_mesh() { now } else { Duration::MAX },
-            excluded_sets: LazyCell::new(|| self.peers.iter().filter(is_closer).map(|peer| &peer.pieces).collect()),
+            excluded_sets: LazyCell::new(|| closer_sets().chain(self.get_foreign_pieces(sender)).collect()),
             rarity_sets: LazyCell::new(|| self.peers.iter().filter(is_competitor).map(|peer| &peer.pieces).collect()),
         };
         match self.picker.select_piece(&candidates, context.rng) {
@@ -182,7 +169,7 @@ impl Exchange {
     }
 
     fn is_worth_relaying(&self, index: u32) -> bool {
-        self.peers.iter().filter(|peer| peer.is_fetching() && !peer.pieces.contains(index)).count()
+        self.peers.iter().filter(|peer| peer.is_fetching() && peer.is_in_zone() && !peer.pieces.contains(index)).count()
             >= MIN_RELAY_RECEIVER_COUNT
     }
 

@@ -13,18 +13,23 @@ use super::bottleneck::{BottleneckMeter, find_bottleneck};
 use super::budget::FlowKey;
 use super::capacity::CapacityMeter;
 use super::delta::DeltaMode;
+use super::deputy::ForeignPieces;
 use super::interest_policy::InterestPolicy;
 use super::link_scheduler::Direction;
 use super::message::{SwarmId, SwarmMessage, Update};
 use super::meter::{MovingAverage, RateMeter};
+use super::pace::PaceMeter;
 use super::peer::Peer;
 use super::peer_table::{MAX_PEER_COUNT, PeerTable};
 use super::piece_picker::PiecePicker;
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::profile::Profile;
+use super::sender_choice::ZoneLatencies;
 use super::sent_pieces::{MIN_CROWD_EXPONENT, SentPieces};
 use super::stripe_router::StripeRouter;
+use super::supply::Supply;
 use super::traffic_class::Demand;
+use super::uplink_trial::UplinkTrial;
 use super::window::Route;
 use crate::version::Appended;
 
@@ -87,6 +92,12 @@ pub struct Exchange {
     pub is_zone_congested: bool,
     pub profile: Profile,
     pub capacity: CapacityMeter,
+    pub pace: PaceMeter,
+    pub uplink_trial: UplinkTrial,
+    pub supply: Supply,
+    pub latencies: ZoneLatencies,
+    /// `None` until it has been a deputy.
+    pub foreign_pieces: Option<ForeignPieces>,
     /// Imports pieces even if a mesh neighbour claims to have them.
     pub is_mesh_stalled: bool,
     /// The uploads of such a fetcher add little to its site, and their queue delays the claims that drive its download.
@@ -141,6 +152,11 @@ impl Exchange {
                 ..Profile::UNKNOWN
             },
             capacity: CapacityMeter::new(link.rate),
+            pace: PaceMeter::default(),
+            uplink_trial: UplinkTrial::default(),
+            supply: Supply::default(),
+            latencies: ZoneLatencies::default(),
+            foreign_pieces: None,
             is_mesh_stalled: false,
             has_slow_uplink: false,
             is_yielding: false,
@@ -288,11 +304,10 @@ impl Exchange {
             return Err(ProtocolViolation);
         }
         peer.relay_cost = update.relay_cost;
-        if let Some(profile) = update.profile.0
-            && peer.profile.replace(profile).is_some_and(|previous| previous.zone != profile.zone)
-        {
-            peer.probe_count = 0;
+        if let Some(profile) = update.profile.0 {
+            self.record_peer_profile(peer_index, profile);
         }
+        let peer = &mut self.peers[peer_index];
         let message_delay = context.links.get_link(peer.id).record_arrival(update.send_time, context.now);
         peer.message_delay = Some(message_delay);
         context.record_message_delay(Direction::Down, peer.is_same_site, message_delay);
@@ -377,6 +392,8 @@ impl Exchange {
         {
             self.last_progress_time = now;
         }
+        self.update_latencies(now);
+        self.update_pace(context);
         self.update_standing(context);
         self.detect_slow_uplink(context);
         self.expire_claims(context);
@@ -489,6 +506,9 @@ impl Exchange {
         let peer = self.peers.remove_peer(self.find_peer(peer_id)?);
         peer.sent_offers.iter().for_each(|offer| self.router.restore_suggestion(offer.suggested_index, &peer.pieces));
         peer.claims.iter().for_each(|claim| self.release_claim(claim.index));
+        if peer.is_mesh() && peer.latency.is_some() {
+            self.request_declined_offers(peer.latency);
+        }
         Some(peer)
     }
 

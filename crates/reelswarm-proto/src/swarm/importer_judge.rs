@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
 
-use super::import_fitness::MIN_IMPORT_WEIGHT;
-use super::message::MAX_IMPORT_WEIGHT;
+use super::message::{MAX_IMPORT_WEIGHT, MIN_IMPORT_WEIGHT};
 use super::piece_set::Stripes;
 use super::profile::{Profile, RateLevel};
 use super::site_roles::{Member, SiteRoles};
@@ -61,7 +60,7 @@ impl ImporterJudge {
             let (duties, time) =
                 (roles.get_duties(device), *self.judgement_times.entry(device).or_insert(now + TRIAL_DURATION));
             let Some(&member) = roles.members().get(&device).filter(|_| now >= time) else { continue };
-            let stripes = Stripes(duties.site_stripes.0 | duties.zone_stripes.0);
+            let stripes = duties.site_stripes.union(duties.zone_stripes);
             // Fewer stripes can be compared with the others.
             if stripes.iterate_indexes().count() > REFERENCE_RANK
                 && let Some(rate) = find_idle_class(roles, member.profile)
@@ -97,7 +96,7 @@ fn is_reported(roles: &SiteRoles, importer: DeviceId, stripes: Stripes) -> bool 
     has_majority(
         witnesses
             .map(|witness| roles.members()[&witness].lagging_stripes)
-            .map(|reported| reported != Stripes::ALL && reported.0 & stripes.0 == stripes.0),
+            .map(|reported| reported != Stripes::ALL && reported.contains_stripes(stripes)),
     )
 }
 

@@ -36,7 +36,9 @@ impl InterestPolicy {
         let stripes = match (self.is_fetching, peer.is_mesh()) {
             (false, _) => Stripes::NONE,
             _ if peer.is_relay && self.ignores_relays => Stripes::NONE,
-            _ if peer.is_in_other_zone && !peer.is_probed() && !self.ignores_zones => self.zone_stripes,
+            _ if peer.is_in_other_zone && !peer.is_probed() && !self.ignores_zones => {
+                self.zone_stripes.union(peer.backlog_stripes)
+            }
             (true, true) => self.mesh_stripes,
             (true, false) => self.import_stripes,
         };
@@ -48,11 +50,15 @@ impl InterestPolicy {
 }
 
 impl Exchange {
+    pub fn ignores_zones(&self) -> bool {
+        self.is_mesh_stalled || self.supply.needs_suppliers || self.is_selective()
+    }
+
     pub fn update_interests(&mut self) {
         let policy = InterestPolicy {
             is_source: self.is_source,
             is_fetching: self.is_fetching(),
-            ignores_zones: self.is_mesh_stalled || self.is_selective(),
+            ignores_zones: self.ignores_zones(),
             ignores_relays: self.delta_mode == DeltaMode::Rebuilding,
             mesh_stripes: self.mesh_stripes,
             import_stripes: self.import_stripes,

@@ -24,8 +24,9 @@ impl From<FileId> for SwarmId {
     }
 }
 
-/// The `import_weight` of a fetcher that keeps up with its site.
+/// The `import_weight` of a fetcher that keeps up with its site, and of one that should import only if no other can.
 pub const MAX_IMPORT_WEIGHT: u8 = 100;
+pub const MIN_IMPORT_WEIGHT: u8 = 5;
 
 /// Opening an exchange may open a stored copy, and encodes all its pieces.
 const OPEN_COST: usize = 200;
@@ -221,5 +222,9 @@ pub struct Report {
     pub profile: Profile,
     /// The stripes that reach it more slowly than the others, or all if its link is mostly idle.
     pub lagging_stripes: Stripes,
+    /// Whether its zone cannot supply it.
+    pub needs_suppliers: bool,
+    /// Of the last few seconds, in KiB/s.
+    pub download_rate: u32,
     pub paths: Vec<PathSample>,
 }

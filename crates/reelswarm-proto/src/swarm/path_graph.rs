@@ -28,6 +28,7 @@ pub struct Path {
     /// The receiver, then the sender.
     pub nodes: [usize; 2],
     pub latency: f32,
+    pub is_receiver_behind: bool,
     /// From 0 to 1, by the number of pieces.
     pub weight: f32,
 }
@@ -62,11 +63,19 @@ pub fn find_quantile(values: &mut [f32], quantile: f32) -> Option<f32> {
 pub struct Cluster {
     pub nodes: Vec<usize>,
     pub inside: Mean,
+    /// Whether an inside path leads to a node that keeps up with its neighbours.
+    keeps_up: bool,
     /// The typical latency of the paths that enter it, and of those that leave it.
     pub outside: [Option<f32>; 2],
 }
 
 impl Cluster {
+    /// Returns whether all its nodes are slower than their neighbours. Those neighbours then explain no slow path, however
+    /// long the queues of their other receivers make them look.
+    fn is_behind(&self) -> bool {
+        self.inside.weight > 0.0 && !self.keeps_up
+    }
+
     fn compute_contrast(&self) -> Option<f32> {
         Some((self.outside.into_iter().flatten().reduce(f32::max)? - self.inside.get_value()?).max(0.0))
     }
@@ -92,7 +101,10 @@ fn describe_clusters(labels: &[usize], paths: &[Path]) -> Vec<Cluster> {
     labels.iter().enumerate().for_each(|(node, label)| clusters[*label].nodes.push(node));
     for path in paths {
         match path.nodes.map(|node| labels[node]) {
-            [first, second] if first == second => clusters[first].inside.add_sample(path.latency, path.weight),
+            [first, second] if first == second => {
+                clusters[first].inside.add_sample(path.latency, path.weight);
+                clusters[first].keeps_up |= !path.is_receiver_behind;
+            }
             ends => (0..2).for_each(|end| outside_latencies[ends[end]][end].push(path.latency)),
         }
     }
@@ -175,7 +187,9 @@ fn merge_clusters(labels: &mut [usize], paths: &[Path]) {
         }
         let mut merges = Vec::from_iter(connections.into_iter().filter_map(|(ends, connection)| {
             let (pair, latency) = (ends.map(|label| &clusters[label]), connection.pool_directions());
-            let inside = pair.into_iter().filter_map(|cluster| cluster.inside.get_value()).reduce(f32::max);
+            let references =
+                pair.into_iter().filter(|cluster| cluster.is_behind() || !pair.iter().any(|other| other.is_behind()));
+            let inside = references.filter_map(|cluster| cluster.inside.get_value()).reduce(f32::max);
             let excess = latency.get_value()? - inside.unwrap_or(f32::INFINITY);
             let contrast = connection.compute_contrast(pair);
             let is_proven = latency.weight >= pair[0].compute_required_weight(pair[1]);
@@ -244,7 +258,9 @@ fn detect_bottlenecks(labels: &[usize], paths: &[Path]) -> Vec<bool> {
     let mut excesses = vec![[Vec::new(), Vec::new()]; labels.len()];
     for path @ Path { nodes: [receiver, sender], .. } in paths.iter().filter(|path| !is_inside(path)) {
         let excess = path.latency - baselines[*receiver][0].max(baselines[*sender][1]);
-        (0..2).for_each(|end| excesses[labels[path.nodes[end]]][end].push(excess));
+        let is_behind = clusters[labels[*receiver]].is_behind();
+        excesses[labels[*receiver]][0].push(if is_behind { path.latency - baselines[*receiver][0] } else { excess });
+        excesses[labels[*sender]][1].push(excess);
     }
     let median_latency = find_quantile(&mut Vec::from_iter(paths.iter().map(|path| path.latency)), 0.5);
     let has_bottleneck = |(cluster, excesses): (&Cluster, [Vec<f32>; 2])| {

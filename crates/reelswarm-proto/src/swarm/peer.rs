@@ -9,6 +9,7 @@ use reelswarm_crypto::{DeviceId, PieceLayout};
 use super::message::{Interest, Update};
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::profile::{PathMeter, Profile};
+use super::sender_choice::SenderLatency;
 use super::traffic_class::TrafficClass;
 use super::window::Route;
 
@@ -44,6 +45,8 @@ pub struct Peer {
     /// How its rate compares with that of this device.
     pub rate_order: Ordering,
     pub pieces: PieceSet,
+    /// Their number at the latest sample of the pace.
+    pub sampled_count: Option<u32>,
     pub last_message_time: Duration,
     /// The latest time at which either side had a use for the exchange.
     pub last_needed_time: Duration,
@@ -83,6 +86,11 @@ pub struct Peer {
     /// How many more pieces may be claimed from it to measure the path.
     pub probe_count: u32,
     pub path: PathMeter,
+    pub latency: Option<SenderLatency>,
+    /// Whether it delivers its pieces about as fast as it gets them.
+    pub is_prompt: bool,
+    /// The stripes that this device accepts from it as a deputy.
+    pub backlog_stripes: Stripes,
     pub received_offers: VecDeque<Option<u32>>,
     pub claims: VecDeque<PieceInFlight>,
     /// Claims that timed out. Their pieces may be claimed from other peers, and with many this peer gets no new claim.
@@ -107,6 +115,7 @@ impl Peer {
             is_in_other_zone: false,
             rate_order: Ordering::Equal,
             pieces: PieceSet::new(layout.piece_count()),
+            sampled_count: None,
             last_message_time: now,
             last_needed_time: now,
             pending_update: Update::default(),
@@ -131,6 +140,9 @@ impl Peer {
             has_received_request: false,
             probe_count: PROBE_PIECE_COUNT,
             path: PathMeter::default(),
+            latency: None,
+            is_prompt: false,
+            backlog_stripes: Stripes::NONE,
             received_offers: VecDeque::new(),
             claims: VecDeque::new(),
             late_claims: VecDeque::new(),
@@ -162,6 +174,7 @@ impl Peer {
         let rate = self.get_profile().proven_rate;
         self.sent_profile.is_none_or(|sent| {
             sent.zone != profile.zone
+                || sent.spares_uplink != profile.spares_uplink
                 || sent.is_slower_than(rate) != profile.is_slower_than(rate)
                 || (sent.is_starved != profile.is_starved && profile.is_slower_than(rate))
                 || sent.proven_rate.is_far_below(profile.proven_rate)
@@ -182,12 +195,17 @@ impl Peer {
         if self.is_mesh() && !is_source { Route::Mesh } else { Route::Import }
     }
 
+    /// Returns whether it passes few pieces on.
+    pub fn has_costly_uplink(&self) -> bool {
+        self.interest.has_slow_uplink || self.get_profile().spares_uplink
+    }
+
     /// Returns whether a piece that this peer has counts as being in the site.
     pub fn is_reliable_neighbour(&self, now: Duration) -> bool {
         self.is_mesh()
             && !self.is_relay
             && self.rate_order.is_ge()
-            && !self.interest.has_slow_uplink
+            && !self.has_costly_uplink()
             && self.late_claims.is_empty()
             && self.count_timely_slots(now).0 == self.count_upload_slots()
     }

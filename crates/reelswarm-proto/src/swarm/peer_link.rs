@@ -7,7 +7,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::delay::{DelayMeter, Timestamp};
 use super::meter::{MovingAverage, RateMeter};
-use super::window::Window;
+use super::window::{Route, Window};
 
 /// Any longer latency includes queueing.
 const MAX_ROUND_TRIP_SECONDS: f64 = 0.3;
@@ -80,7 +80,12 @@ impl PeerLink {
     /// Returns how many offers and unwritten pieces one file may have, at least 1. This follows the peer's own rate, so a
     /// slow or frozen peer takes only a small part of any window. The window alone divides that rate among files.
     pub fn count_credited_pieces(&self, piece_bytes: f64, window: &Window, now: Duration) -> usize {
-        let latency_seconds = window.get_usual_latency_seconds() + CREDIT_ROUND_TRIPS * self.round_trip_seconds();
+        let mut latency_seconds = window.get_usual_latency_seconds() + CREDIT_ROUND_TRIPS * self.round_trip_seconds();
+        // Few neighbours are on a VPN or have a queue at their uplink, so the usual latency of a mesh does not cover them.
+        if window.route() == Route::Mesh {
+            let claim_delay_seconds = (f64::from(self.inbound_delay.queueing_ms) / 1e3).min(MAX_ROUND_TRIP_SECONDS);
+            latency_seconds += CREDIT_ROUND_TRIPS * self.round_trip_seconds() + claim_delay_seconds;
+        }
         let credit_bytes = window.compute_initial_bytes(piece_bytes)
             + CREDIT_GAIN * self.delivery_rate.get_rate(now) * latency_seconds;
         (credit_bytes / piece_bytes) as usize
@@ -90,7 +95,6 @@ impl PeerLink {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::swarm::window::Route;
 
     fn count_credited_pieces(pieces_per_second: u32, round_trip_seconds: f64) -> usize {
         let (mut link, now) = (PeerLink::default(), Duration::from_secs(10));

@@ -23,6 +23,14 @@ impl Stripes {
         self.0 >> (index as usize % STRIPE_COUNT) & 1 == 1
     }
 
+    pub fn contains_stripes(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub fn iterate_indexes(self) -> impl Iterator<Item = usize> {
         (0..STRIPE_COUNT).filter(move |stripe| self.contains_piece(*stripe as u32))
     }
@@ -126,6 +134,12 @@ impl PieceSet {
     /// Outside this range of words, `other` has every piece of this set. It is short while pieces move roughly in order.
     pub fn bound_difference(&self, other: &Self) -> Range<usize> {
         other.mixed_words.start..self.mixed_words.end
+    }
+
+    /// Returns how many pieces of `stripes` are in this set and not in `other`.
+    pub fn count_difference(&self, other: &Self, stripes: Stripes) -> u32 {
+        let words = self.bound_difference(other).map(|index| self.words[index] & !other.words[index]);
+        words.map(|word| (word & stripes.word_mask()).count_ones()).sum()
     }
 
     /// Returns the words of the pieces of `stripes` that are in this set and not in `other`.

@@ -58,6 +58,10 @@ pub struct Profile {
     /// Whether it receives clearly less than it has shown that it can.
     pub is_starved: bool,
     pub is_relay: bool,
+    /// Whether its own link or disk keeps it slower than its neighbours.
+    pub is_behind: bool,
+    /// Whether its uploads slow its download, so that its neighbours claim from it only what they cannot get elsewhere.
+    pub spares_uplink: bool,
 }
 
 impl Profile {
@@ -68,6 +72,8 @@ impl Profile {
         possible_rate: RateLevel::MAX,
         is_starved: false,
         is_relay: false,
+        is_behind: false,
+        spares_uplink: false,
     };
 
     /// Returns whether the device has had the opportunity to show `rate`, and is far from it.

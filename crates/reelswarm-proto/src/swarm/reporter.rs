@@ -22,6 +22,7 @@ pub struct Reporter {
     pub monitor: StripeMonitor,
     reported_profile: Profile,
     reported_stripes: Stripes,
+    needed_suppliers: bool,
     report_time: Duration,
     sample_time: Duration,
     eager_count: u32,
@@ -33,6 +34,7 @@ impl Reporter {
             monitor: StripeMonitor::default(),
             reported_stripes: Stripes::NONE,
             reported_profile: Profile::UNKNOWN,
+            needed_suppliers: false,
             report_time: now,
             sample_time: now,
             eager_count: EAGER_REPORT_COUNT,
@@ -49,6 +51,7 @@ impl Reporter {
             _ => {
                 exchange.profile != self.reported_profile
                     || self.monitor.get_lagging_stripes() != self.reported_stripes
+                    || exchange.supply.needs_suppliers != self.needed_suppliers
                     || has_new_samples()
             }
         }
@@ -70,7 +73,15 @@ impl Reporter {
         }
         (self.reported_profile, self.report_time) = (profile, now);
         self.reported_stripes = self.monitor.get_lagging_stripes();
-        Report { profile, lagging_stripes: self.reported_stripes, paths }
+        self.needed_suppliers = exchange.supply.needs_suppliers;
+        let download_rate = (exchange.pace.rate() * (exchange.layout.piece_bytes() >> 10) as f64) as u32;
+        Report {
+            profile,
+            lagging_stripes: self.reported_stripes,
+            needs_suppliers: self.needed_suppliers,
+            download_rate,
+            paths,
+        }
     }
 
     fn has_samples(&self, exchange: &Exchange, now: Duration) -> bool {

@@ -11,8 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use reelswarm_crypto::DeviceId;
 
-use super::import_fitness::MIN_IMPORT_WEIGHT;
-use super::message::MAX_IMPORT_WEIGHT;
+use super::message::{MAX_IMPORT_WEIGHT, MIN_IMPORT_WEIGHT};
 use super::piece_set::{STRIPE_COUNT, Stripes};
 use super::profile::{Profile, RateLevel, ZoneId, get_prefix};
 
@@ -33,6 +32,7 @@ pub struct Member {
     pub import_weight: u8,
     pub profile: Profile,
     pub lagging_stripes: Stripes,
+    pub needs_suppliers: bool,
 }
 
 /// The stripes that a fetcher imports for its site, and for its zone.
@@ -146,6 +146,9 @@ impl SiteRoles {
                 }
             }
         }
+        if self.members.get(&device).is_some_and(|member| member.needs_suppliers) {
+            extra_count = STRIPE_COUNT;
+        }
         if extra_count > 0
             && let Some(importer) = self.members.get(&device)
         {
@@ -179,8 +182,13 @@ impl SiteRoles {
         }
         let max_size = zones.values().map(BTreeMap::len).max().unwrap_or(0);
         let mut candidates = self.members.clone();
+        let mut rates = Vec::from_iter(self.members.values().map(|member| member.profile.possible_rate));
+        rates.sort_unstable();
         for Member { import_weight, profile, .. } in candidates.values_mut() {
-            if is_small_zone(zones[&profile.zone].len(), max_size) {
+            // A fast machine may have joined a zone by mistake, and has no other way to prove its rate.
+            if is_small_zone(zones[&profile.zone].len(), max_size)
+                && !profile.proven_rate.is_above(rates[rates.len() / 2])
+            {
                 *import_weight = (*import_weight).min(SMALL_ZONE_WEIGHT);
             }
         }
@@ -304,7 +312,7 @@ pub(super) mod tests {
     pub fn create_member(zone: u32, rate_level: u8) -> Member {
         let (zone, rate) = (ZoneId(zone), RateLevel(rate_level));
         let profile = Profile { zone, proven_rate: rate, possible_rate: rate, ..Profile::UNKNOWN };
-        Member { import_weight: MAX_IMPORT_WEIGHT, profile, lagging_stripes: Stripes::NONE }
+        Member { import_weight: MAX_IMPORT_WEIGHT, profile, lagging_stripes: Stripes::NONE, needs_suppliers: false }
     }
 
     /// The members arrive one after another.

@@ -6,10 +6,8 @@ use super::Context;
 use super::exchange::Exchange;
 use super::peer::Peer;
 use super::piece_set::{STRIPE_COUNT, Stripes};
-use super::profile::ZoneId;
+use super::profile::{Profile, ZoneId};
 
-/// The importers of a zone together have this many mesh windows of claims across its link. More only lose packets there.
-const ZONE_WINDOW_COUNT: usize = 2;
 const MAX_SITE_LAG_SECONDS: f64 = 0.5;
 /// One very late piece must not disable the timeout, so a sample is at most this many times the mean.
 const MAX_LATENCY_GROWTH: f64 = 3.0;
@@ -20,10 +18,24 @@ impl Exchange {
             context.learned_link.zone = zone;
             // What was measured behind a congested switch says nothing about this device's uplink or its new paths.
             (self.has_slow_uplink, self.slow_fraction) = Default::default();
+            (self.profile.is_behind, self.profile.spares_uplink, self.uplink_trial) = Default::default();
+            self.pace.restart_judgement(context.now);
             for peer in self.peers.iter_mut() {
                 peer.path.clear_samples();
                 peer.probe_count = 0;
             }
+        }
+    }
+
+    pub fn record_peer_profile(&mut self, peer_index: usize, profile: Profile) {
+        let peer = &mut self.peers[peer_index];
+        let Some(previous) = peer.profile.replace(profile) else { return };
+        if previous.zone != profile.zone {
+            peer.probe_count = 0;
+        }
+        // Offers that were declined because this neighbour has the pieces are needed now.
+        if peer.is_mesh() && profile.spares_uplink && !previous.spares_uplink {
+            self.peers.update_peers(|peer| !peer.is_in_zone() || peer.has_costly_uplink(), Peer::request_offers);
         }
     }
 
@@ -83,15 +95,5 @@ impl Exchange {
 
     pub fn record_zone_latency(&mut self, latency: Duration) {
         self.zone_latency.add_sample(latency.as_secs_f64().min(MAX_LATENCY_GROWTH * self.zone_latency.value()));
-    }
-
-    /// Returns whether no further piece is claimed from another zone. A whole zone waits for these pieces, so the claims
-    /// inside it do not count.
-    pub fn is_zone_window_full(&self, mesh_size: usize) -> bool {
-        let stripe_count = self.zone_stripes.0.count_ones().max(1) as usize;
-        let share = (mesh_size * ZONE_WINDOW_COUNT * stripe_count).div_ceil(STRIPE_COUNT);
-        let claim_count: usize =
-            self.peers.iter().filter(|peer| peer.is_in_other_zone).map(|peer| peer.claims.len()).sum();
-        claim_count >= if self.are_zone_stripes_behind { mesh_size } else { share.min(mesh_size) }
     }
 }

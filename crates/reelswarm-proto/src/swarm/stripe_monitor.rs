@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use super::Context;
 use super::discovery::STALL_TIMEOUT;
 use super::exchange::Exchange;
-use super::meter::MovingAverage;
 use super::piece_set::{STRIPE_COUNT, Stripes};
-use super::window::Route;
 
 /// A sample ends after this time, once the reference stripe has gained `MIN_SAMPLE_PIECES`.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
@@ -29,7 +26,6 @@ pub struct StripeMonitor {
     sample_time: Duration,
     stored_counts: [u32; STRIPE_COUNT],
     slow_sample_counts: [u32; STRIPE_COUNT],
-    window_usage: MovingAverage,
     idle_tick_count: u32,
 }
 
@@ -43,13 +39,10 @@ impl StripeMonitor {
     }
 
     /// Call it at each tick.
-    pub fn update_sample(&mut self, exchange: &Exchange, context: &Context<'_>) {
-        let (now, claim_count) = (context.now, exchange.peers.iter().map(|peer| peer.claims.len()).sum::<usize>());
-        let window_size = context.downlink.compute_window_size(exchange.swarm_id, Route::Mesh, now);
-        self.window_usage.add_sample(claim_count as f64 / window_size as f64);
+    pub fn update_sample(&mut self, exchange: &Exchange, now: Duration) {
         // A complete stall has its own remedy, and its cause is usually the source.
         let is_idle = now < exchange.last_progress_time + STALL_TIMEOUT
-            && self.window_usage.value() < MAX_IDLE_USAGE
+            && exchange.pace.window_usage() < MAX_IDLE_USAGE
             && !exchange.is_selective()
             && !exchange.is_storage_behind();
         self.idle_tick_count = if is_idle { self.idle_tick_count + 1 } else { 0 };

@@ -25,6 +25,9 @@ const MAX_QUEUE_SECONDS: f64 = 0.45;
 /// the queue of the path is below `LOSSY_PATH_QUEUE_SECONDS`, since the losses are otherwise those of congestion.
 const LOSSY_PATH_ROUND_TRIPS: f64 = 20.0;
 const LOSSY_PATH_QUEUE_SECONDS: f64 = 0.05;
+/// A neighbour beyond this round trip is on a VPN. Its lanes are mostly idle, so each piece takes a slow start.
+const MAX_LAN_ROUND_TRIP_SECONDS: f64 = 0.015;
+const SLOW_START_ROUND_TRIPS: f64 = 8.0;
 /// A mesh that is limited by CPU time has no queue at its links, and would otherwise fill the memory with claims.
 const MAX_MESH_TRANSIT_WINDOWS: f64 = 3.0;
 const INITIAL_WINDOW_PIECES: f64 = 1.25;
@@ -72,6 +75,10 @@ impl Window {
         }
     }
 
+    pub fn route(&self) -> Route {
+        self.route
+    }
+
     pub fn record_piece(&mut self, piece_bytes: f64, now: Duration) {
         self.rate.add_amount(piece_bytes, now);
     }
@@ -85,14 +92,15 @@ impl Window {
         // One very late piece must not disable the timeout.
         let latency_seconds = latency_seconds.min(self.compute_timeout(round_trip_seconds).as_secs_f64());
         self.latency.add_sample(latency_seconds);
+        let headroom = (1.0 - self.queue_delay_seconds / LOSSY_PATH_QUEUE_SECONDS).max(0.0);
         let max_transit_seconds = match self.route {
+            Route::Mesh if round_trip_seconds > MAX_LAN_ROUND_TRIP_SECONDS => {
+                MAX_QUEUE_SECONDS + headroom * SLOW_START_ROUND_TRIPS * round_trip_seconds
+            }
             Route::Mesh => MAX_QUEUE_SECONDS.min(
                 MAX_MESH_TRANSIT_WINDOWS * self.compute_min_bytes(piece_bytes, now) / self.rate.get_peak_rate(now),
             ),
-            Route::Import => {
-                let headroom = (1.0 - self.queue_delay_seconds / LOSSY_PATH_QUEUE_SECONDS).max(0.0);
-                MAX_QUEUE_SECONDS + headroom * LOSSY_PATH_ROUND_TRIPS * round_trip_seconds
-            }
+            Route::Import => MAX_QUEUE_SECONDS + headroom * LOSSY_PATH_ROUND_TRIPS * round_trip_seconds,
         };
         let transit_seconds = (latency_seconds - self.queue_delay_seconds).clamp(0.0, max_transit_seconds);
         self.propagation.add_amount(piece_bytes * round_trip_seconds, now);

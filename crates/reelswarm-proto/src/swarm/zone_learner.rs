@@ -11,7 +11,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::DeviceId;
 
-use super::path_graph::{Clustering, Mean, Path};
+use super::pace::MIN_RELATIVE_RATE;
+use super::path_graph::{Clustering, Mean, Path, find_quantile};
 use super::probe_planner::plan_probes;
 use super::profile::{DevicePrefix, PathSample, Profile, ZoneId, get_prefix};
 
@@ -36,6 +37,9 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(64);
 /// A zone has settled once most of its nodes have been in it for this long.
 const SETTLING_TIME: Duration = Duration::from_secs(6);
 
+/// A settled node stays in its zone while its rate is near this quantile of the site.
+const USUAL_RATE_QUANTILE: f32 = 0.6;
+
 struct PathRecord {
     latency: f32,
     piece_count: f32,
@@ -46,6 +50,7 @@ struct PathRecord {
 struct NodeRecord {
     /// By sender.
     paths: BTreeMap<DevicePrefix, PathRecord>,
+    download_rate: Option<f32>,
     probe_round_count: u32,
     next_probe_time: Duration,
     settling_time: Duration,
@@ -88,6 +93,10 @@ impl ZoneLearner {
         }
     }
 
+    pub fn record_rate(&mut self, device: DeviceId, download_rate: u32) {
+        self.records.entry(device).or_default().download_rate = Some(download_rate as f32);
+    }
+
     pub fn is_congested(&self, zone: ZoneId) -> bool {
         self.congested_zones.contains(&zone)
     }
@@ -103,7 +112,7 @@ impl ZoneLearner {
         self.records.retain(|device, _| nodes.contains_key(device));
         let (devices, zones): (Vec<DeviceId>, _) =
             nodes.iter().map(|(device, profile)| (*device, profile.zone)).unzip();
-        let clustering = Clustering::new(zones, self.list_paths(&devices));
+        let clustering = Clustering::new(zones, self.list_paths(nodes));
         let is_progressing = std::mem::take(&mut self.has_new_zones);
         let probes = plan_probes(&clustering, |node| self.start_probe_round(devices[node], is_progressing, now), rng);
         let probes = probes.into_iter().map(|nodes| nodes.map(|node| devices[node])).collect();
@@ -122,6 +131,19 @@ impl ZoneLearner {
             }
         }
         list_strangers(&clustering).into_iter().for_each(|node| new_zones[node] = ZoneId::REST);
+        // Most wrong moves are of nodes that have nothing to gain.
+        let mut rates = Vec::from_iter(self.records.values().filter_map(|record| record.download_rate));
+        let min_rate = find_quantile(&mut rates, USUAL_RATE_QUANTILE).map(|rate| MIN_RELATIVE_RATE as f32 * rate);
+        for (node, (device, profile)) in
+            nodes.iter().enumerate().filter(|(_, (_, profile))| profile.zone != ZoneId::REST)
+        {
+            if is_content(node)
+                && !profile.is_behind
+                && self.records.get(device).and_then(|record| record.download_rate) > min_rate
+            {
+                new_zones[node] = profile.zone;
+            }
+        }
         let moves =
             Vec::from_iter(devices.into_iter().zip(new_zones).filter(|(device, zone)| nodes[device].zone != *zone));
         // Latencies from before and after a move differ, which would look like a further bottleneck.
@@ -132,14 +154,19 @@ impl ZoneLearner {
         Round { moves, probes }
     }
 
-    fn list_paths(&self, devices: &[DeviceId]) -> Vec<Path> {
-        let indexes = BTreeMap::from_iter(devices.iter().copied().map(get_prefix).zip(0..));
+    fn list_paths(&self, nodes: &BTreeMap<DeviceId, Profile>) -> Vec<Path> {
+        let indexes = BTreeMap::from_iter(nodes.keys().copied().map(get_prefix).zip(0..));
         let mut paths = Vec::new();
-        for (receiver, device) in devices.iter().enumerate() {
+        for (receiver, (device, profile)) in nodes.iter().enumerate() {
             for (prefix, path) in self.records.get(device).into_iter().flat_map(|record| &record.paths) {
                 if let Some(&sender) = indexes.get(prefix).filter(|sender| **sender != receiver) {
                     let weight = (path.piece_count / FULL_WEIGHT_PIECES).min(1.0);
-                    paths.push(Path { nodes: [receiver, sender], latency: path.latency, weight });
+                    paths.push(Path {
+                        nodes: [receiver, sender],
+                        latency: path.latency,
+                        is_receiver_behind: profile.is_behind,
+                        weight,
+                    });
                 }
             }
         }

@@ -74,7 +74,7 @@ fn relay_ends_when_its_device_starts_a_fetch() {
 fn relay_drops_its_oldest_pieces_and_a_fetcher_that_lags_still_completes() {
     // Each stripe has 100 MB in pieces of 128 KiB.
     let mut network = start_crowd(4, 40 * UPLOAD_BYTES_PER_SECOND, true);
-    network.nodes[FETCHERS.start].download_delay = Duration::from_millis(100);
+    network.nodes[FETCHERS.start].download_delay = Duration::from_millis(300);
     finish_crowd(&mut network);
     for node in &network.nodes[IDLE_NODES] {
         assert!(node.stored_indexes.len() > 512 && node.max_relayed_count <= 513, "{}", node.max_relayed_count);
