@@ -59,10 +59,31 @@ The last row needs a further threshold for a small gain. [The patch](unreachable
 
 ## Results
 
+Release builds without LTO on 6 cores of a heavily loaded host, one run for each cell. The seeds differ, so small differences mean nothing.
+
+| Median, last fetcher | `3bc27e3`, seed 2 | Reverse dials (`2050a2a5`), seed 1 | All rules (`80799900`), seed 3 |
+|---|---|---|---|
+| 30 fetchers, the sharer behind NAT | 1.17, 1.18 | 1.30, 1.31 | 1.29, 1.30 |
+| 30 fetchers, half of the machines behind firewalls | 2.08, 3.16 | 1.37, 1.71 | 1.23, 1.95 |
+
+In the first row the sharer now sends 1.32 copies, against 1.07 when only its few gossip neighbours could reach it. A reachable sharer needed 1.29 at `8964bde`, so these
+are probably its duplicates, but that control was not repeated. The simulator shows none.
+
+| `bench.gateway --size-mb 150`: the part of the slower link | Both gateways | One is lost |
+|---|---|---|
+| Killed, seed 1 | 0.97 | 0.96 |
+| Killed and silent, seed 2 | 0.91 | 0.71, which is 10 s more |
+
+36 idle daemons sent 0.74 kB/s each at the median, against 0.80 at `3bc27e3`.
+
+The fault test's `gateways` scenario passed with seed 1. With seed 2 it reported a crash: the tool had paused a daemon 0.2 ms after spawning it, before `setsid`, and that process died
+of SIGHUP as the shell that had started the tool exited. No other check failed.
+
 ## What remains
 
 - **The last fetcher of `firewalls` misses 1.25.** A site with four reachable fetchers and six others needs its idle reachable machines, but a relay takes one stripe, and its uplink was half idle.
   Relays that take several stripes, or that are fed by indirect fetchers, are the next step. The coordinator also introduces indirect fetchers to each other.
+- The duplicates of a sharer that is alone in its site keep the first row at the limit of 1.30.
 - A gateway that goes silent is noticed only by the link's timeout. A link through it could close as soon as the direct link to that gateway does.
 - A removed device is not forwarded, so its rescue needs a direct path or a gateway as its receiver.
 - A gateway that may not dial into the studio would need the studio's machines to register too.
