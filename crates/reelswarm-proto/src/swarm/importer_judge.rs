@@ -55,7 +55,10 @@ impl ImporterJudge {
     pub fn judge_importers(&mut self, roles: &mut SiteRoles, now: Duration) {
         let importers = BTreeSet::from_iter(roles.iterate_importers());
         self.judgement_times.retain(|device, _| importers.contains(device));
-        self.rate_limits.values_mut().filter(|limit| now >= limit.end_time).for_each(|limit| limit.rate = None);
+        // A member that has failed with one stripe gets no further trial with all of them.
+        for (device, limit) in &mut self.rate_limits {
+            limit.rate.take_if(|_| now >= limit.end_time && !self.weight_limits.contains_key(device));
+        }
         for device in importers {
             let (duties, time) =
                 (roles.get_duties(device), *self.judgement_times.entry(device).or_insert(now + TRIAL_DURATION));

@@ -16,7 +16,7 @@ const FIRST_UNDERSUPPLY_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Supply {
-    /// Whether it takes any piece from any peer of its site.
+    /// Whether it takes a piece from a more distant peer although a neighbour has it.
     pub is_insufficient: bool,
     /// Whether it accepts all stripes from other zones, and asks its coordinator for suppliers there.
     pub needs_suppliers: bool,
@@ -53,7 +53,7 @@ impl Exchange {
         self.supply.add_sample(is_idle, now);
         self.supply.needs_suppliers = self.supply.is_insufficient || lacks_sender;
         if self.supply.is_insufficient && !was_insufficient {
-            self.peers.update_peers(Peer::is_mesh, Peer::request_offers);
+            self.peers.iter_mut().for_each(Peer::request_offers);
         }
     }
 }

@@ -98,12 +98,13 @@ fn every_uplink_is_used_when_neighbours_have_just_finished() {
 #[test]
 fn slow_fetcher_that_overstates_its_rate_delays_its_site_only_briefly() {
     let (node_sites, bound) = ([&[0][..], &[1; 12]].concat(), Duration::from_secs(60));
-    for liar in [3, 12] {
+    // These two finish first, and then have the only copy in their site of many pieces.
+    for liar in [1, 5] {
         let mut network = Network::new(liar as u64, &node_sites, 1, bound.as_secs() * UPLOAD_BYTES_PER_SECOND);
         network.nodes[liar].overstates_itself = true;
         network.nodes[liar].upload_bytes_per_second /= 10;
         (1..=12).for_each(|fetcher| network.start_fetch(fetcher));
         let duration = network.run_until(|network| (1..=12).all(|fetcher| network.is_complete(fetcher)));
-        assert!(duration < bound + Duration::from_secs(30), "liar={liar} duration={duration:?}");
+        assert!(duration < bound + Duration::from_secs(25), "liar={liar} duration={duration:?}");
     }
 }
