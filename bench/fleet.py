@@ -43,24 +43,29 @@ class Trial:
     def measure_fleet(self) -> Result:
         hosts = self._cluster.hosts
         result: Result = {"scale": self._arguments.scale, "idle_before": self._measure_idle()}
-        result["devices_s"] = self._time_query(self._admin, Counter(healthy=len(hosts)), "devices")
+        result["limited_devices_s"] = self._time_query(self._admin, Counter(healthy=len(hosts)), "devices")
         map_concurrently(self._add_subscriptions, self._fetchers)
         result["tagged_crowd"], _ = self._run_crowd("tagged.mov", "--tag", "crowd")
         recipients = ",".join(f"member{host.index}" for host in self._fetchers)
         result["sent_crowd"], file_id = self._run_crowd("sent.mov", "--to", recipients)
-        verified = Counter(verified=len(self._fetchers))
+        result["idle_after"] = self._measure_idle()
+        with self._testbed.network.raise_rate_limits():
+            result |= self._time_queries(file_id)
+        return result | ({"error": "; ".join(self._errors)} if self._errors else {})
+
+    def _time_queries(self, file_id: str) -> Result:
+        hosts, verified = self._cluster.hosts, Counter(verified=len(self._fetchers))
+        result: Result = {"devices_s": self._time_query(self._admin, Counter(healthy=len(hosts)), "devices")}
         result["delivery_s"] = self._time_query(self._sharer, verified, "delivery", file_id)
         # The admin has received no report, so its first query asks every device.
         result["admin_delivery_s"] = self._time_query(self._admin, verified, "delivery", file_id)
-        result["idle_after"] = self._measure_idle()
-
         candidates = [host for host in hosts if host not in (self._admin, self._sharer)]
         sleepers = self._rng.sample(candidates, round(self._arguments.sleeping_fraction * len(hosts)))
         map_concurrently(lambda host: self._testbed.set_asleep(host, True), sleepers)
         states = Counter(healthy=len(hosts) - len(sleepers), unreachable=len(sleepers))
         result["sleeping_devices_s"] = self._time_query(self._admin, states, "devices")
         result["sleeping_delivery_s"] = self._time_query(self._sharer, verified, "delivery", file_id)
-        return result | ({"error": "; ".join(self._errors)} if self._errors else {})
+        return result
 
     def _measure_idle(self) -> Result:
         time.sleep(self._arguments.idle_s)
