@@ -84,6 +84,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [The local API and the job queue](local-api.md)
 - [Subscriptions, watches and the audit record](subscriptions-and-watches.md)
 - [Versions, and the group's health](versions-and-fleet-health.md)
+- [Names and health of 2,000 devices](device-health.md)
+- [Sending a cut by name, and knowing who has it](delivery-by-name.md)
 - [The web page in states other than the normal one](web-page.md)
 - [Formats, packaging and platforms of the first release](release-formats-and-platforms.md)
 - [Review before the first release](release-review.md)

@@ -40,7 +40,9 @@ def run_scenario(world):
     result = ana.cli("remove", "--device", "edit-1")
     world.expect(result[0] == 1 and "2 devices match" in result[2], "an ambiguous name is refused", result)
     require(lib.wait(lambda: list_names(ana) == expected, 30), "the admin lacks the new name")
-    run_command(ana, "remove", "--device", "suite 4")
+    run_command(ana, "remove", "--device", "suite 4", "--force")
+    run_command(ana, "reject", "--device", "suite 4")
+    run_command(ana, "unconfirmed", "--device", "suite 4", "--since", "2d")
     del expected[suite.device_id]
     world.expect(list_names(ana) == expected, "a unique name removes that device", list_names(ana))
 

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reelswarm_crypto::DeviceId;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::RpcClient;
@@ -31,16 +30,17 @@ impl Sweeper {
     where
         F: Future<Output = bool> + Send + 'static,
     {
-        let (mut requests, mut pending) = (requests.peekable(), FuturesUnordered::new());
+        // A handshake takes about 1 ms of processor time, so each request is a task that any worker can run.
+        let (mut requests, mut pending) = (requests.peekable(), JoinSet::new());
         let mut pacer = SweepPacer::new(*self.slowest_answer.lock(), Instant::now());
         while requests.peek().is_some() || !pending.is_empty() {
             let start_time = requests.peek().and_then(|_| pacer.compute_next_start_time());
             tokio::select! {
                 biased;
-                Some((index, duration)) = pending.next() => pacer.record_end(index, duration, Instant::now()),
+                Some(Ok((index, duration))) = pending.join_next() => pacer.record_end(index, duration, Instant::now()),
                 () = sleep_until(start_time.unwrap_or_else(Instant::now)), if start_time.is_some() => {
                     let index = pacer.record_start(Instant::now());
-                    pending.extend(requests.next().map(|request| time_request(index, request)));
+                    pending.spawn(time_request(index, requests.next().expect("`start_time` needs a request")));
                 }
                 () = sleep_until(pacer.compute_end_time()), if requests.peek().is_none() => break,
             }
@@ -49,7 +49,7 @@ impl Sweeper {
         let Ok(permit) = self.background_permit.clone().try_acquire_owned() else { return };
         let slowest_answer = self.slowest_answer.clone();
         tokio::spawn(async move {
-            while let Some((_, duration)) = pending.next().await {
+            while let Some(Ok((_, duration))) = pending.join_next().await {
                 let mut slowest = slowest_answer.lock();
                 *slowest = slowest.max(duration.unwrap_or_default());
             }
