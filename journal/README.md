@@ -56,6 +56,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 ## Members and keys
 
+- [Unattended enrolment](enrolment.md)
 - [Key epochs](key-epochs.md)
 - [Joining a group, and rejoining it with an empty database](joining-and-recovery.md)
 - [Ending tokens, comparing names, and keeping the root key offline](tokens-names-and-root-key.md)

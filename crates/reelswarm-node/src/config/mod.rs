@@ -131,7 +131,7 @@ impl Config {
         let path = directory.config_path();
         let mut config =
             Self::check_text(directory, &fs::read_to_string(&path).map_err(describe_io_error("read", &path))?)?;
-        if config.site.is_empty() {
+        if config.site.is_empty() && directory.identity_path().exists() {
             let site = read_optional_file(&directory.enrolled_site_path())?.unwrap_or_default();
             let describe_error = |_| NodeError::other(format!("{}: missing field `site`", path.display()));
             config.site = parse_site_name(&String::from_utf8_lossy(&site)).map_err(describe_error)?;
@@ -139,7 +139,7 @@ impl Config {
         Ok(config)
     }
 
-    /// As [`Self::load`], before the device has joined. The file and its `site` may be missing.
+    /// As [`Self::load`], before the device has joined. The file may be missing.
     pub(crate) fn load_deployed(directory: &DataDirectory) -> Result<Self, NodeError> {
         let path = directory.config_path();
         let text = allow_missing(fs::read_to_string(&path)).map_err(describe_io_error("read", &path))?;

@@ -38,8 +38,8 @@ impl WaitNotice {
         is_new
     }
 
-    /// A failure only costs the explanation that commands print.
-    fn publish_reason(&mut self, reason: &str) {
+    /// Logs nothing. A failure only costs the explanation that commands print.
+    pub fn publish_reason(&mut self, reason: &str) {
         let options = File::options().write(true).create(true).truncate(true).mode(FILE_MODE).clone();
         let text = format!("{}: {reason}", self.subject);
         let write_text =

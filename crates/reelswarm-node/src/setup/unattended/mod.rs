@@ -59,7 +59,7 @@ pub fn enroll_device(
 fn wait_for_admission(directory: &DataDirectory, token_path: &Path) {
     let (mut notice, mut routes) = (WaitNotice::new(directory, "to join a group"), Routes::default());
     let mut change_time = Instant::now();
-    notice.report_reason("its first attempt has not ended yet");
+    notice.publish_reason("its first attempt has not ended yet");
     while !directory.identity_path().exists() {
         let Err(error) = attempt_enrollment(directory, token_path, &mut routes) else {
             return tracing::info!("joined the group");

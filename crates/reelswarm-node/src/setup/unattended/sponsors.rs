@@ -34,7 +34,7 @@ const CONTACT_INTERVAL: Duration = Duration::from_millis(500);
 /// What earlier attempts have learned.
 #[derive(Default)]
 pub(super) struct Routes {
-    /// The member's devices that have answered. They are the first to know of an approval.
+    /// The sponsors that have answered. They are the first to know of an admission.
     sponsors: Vec<Gateway>,
     accesses: BTreeMap<DeviceId, GatewayAccess>,
 }
@@ -85,8 +85,20 @@ pub(super) fn enroll_with_voucher(
         if let Some(access) = routes.accesses.get(&token.inviter) {
             token.gateway_access = Appended(Some(Some(access.clone())));
         }
-        let result = redeem_token(setup, &token, &site).inspect_err(|_| routes.accesses.clear());
-        return Ok((result?, site));
+        let was_refused = routes.sponsors.iter().any(|sponsor| sponsor.device_id == token.inviter);
+        let mut error = match redeem_token(setup, &token, &site) {
+            Ok(log) => return Ok((log, site)),
+            Err(error) => error,
+        };
+        *routes = Routes::default();
+        // Another machine may just have founded the member, which the inviter knows before any contact does.
+        if error.kind == ErrorKind::NotPermitted {
+            routes.sponsors.push(Gateway { device_id: token.inviter, addresses: token.inviter_addresses });
+            if !was_refused {
+                error.message = "it checks whether another machine of its member has joined first".to_owned();
+            }
+        }
+        return Err(error);
     };
     Err(runtime.block_on(attempt.request_approval(member_id, sponsors, config, &site, routes)))
 }
