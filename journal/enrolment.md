@@ -56,7 +56,7 @@ commands shared 6 cores of a busy host.
 | In memory | 0 | 4 s, 31 s | 20 s, 119 s, 203 s |
 
 The second run used 1,031 s of processor time, about 85% of its cores, so the tail measures the host. By its logs, the admin had admitted 90% of the first machines after 12 s. 90% of the approvals
-were given after 125 s. In a roll-out of 2,000, the admin admits only the 600 first machines: 55 s at the
+were given after 125 s. In a roll-out of 2,000, the admin admits only the 600 first machines, which would take 55 s at the
 [11 a second](bugs/admission/simultaneous-joins-fail.md) of 1,999 joiners, so I left that path as it is.
 
 Those logs also showed that 119 of the 300 machines that lost the race to be first reported "already used; ask for a new invitation" for a moment. A refused machine now asks the inviter for the member's devices first.

@@ -1,7 +1,7 @@
 """A device's keys must be usable only with a real Secret Service, and a locked one must mean waiting, not a restore.
 
 Steps:
-1. An existing admin converts its running device, which has the root key and an unused token. A new device joins.
+1. An existing admin converts its running device, which has the root key and an unused token. One device joins, one enrols.
 2. The admin's daemon starts while the keychain is locked, and the keychain is then unlocked.
 3. The keychain is lost. The backup of the storage key restores it, and later stores the keys plain without a keychain.
 
@@ -14,6 +14,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import deployment
 import lib
 from steps import run_command
 
@@ -111,6 +112,10 @@ def check_keychain(world, keychain):
     world.expect(run_command(dee, "keys", "status") == {"key_storage": "keychain"}, "a new device uses the keychain")
     exit_code, _, stderr = dee.cli("keys", "restore", backup_path)
     world.expect(exit_code == 1 and "another device" in stderr, "another device's storage key is refused", stderr)
+    enrolled = deployment.add_machine(world, "eve", deployment.invite_members(ana, ["eve"], 1)["eve"])
+    deployment.start_daemon(enrolled)
+    deployment.expect_joined(enrolled)
+    world.expect(run_command(enrolled, "keys", "status") == {"key_storage": "keychain"}, "so does an enrolled one")
 
     keychain.stop()
     shutil.rmtree(keychain.home / ".local")

@@ -75,8 +75,9 @@ fn wait_for_admission(directory: &DataDirectory, token_path: &Path) {
 /// Reads both files again, because device management may deliver or correct them at any time.
 fn attempt_enrollment(directory: &DataDirectory, token_path: &Path, routes: &mut Routes) -> Result<(), NodeError> {
     let token = read_token_file(token_path)?.ok_or_else(|| {
-        let path = token_path.display();
-        NodeError::other(format!("the token file {path} does not exist; deploy it, or run `reelswarm join`"))
+        // `join` does not replace a deployed configuration.
+        let alternative = if directory.config_path().exists() { "" } else { ", or run `reelswarm join`" };
+        NodeError::other(format!("the token file {} does not exist; deploy it{alternative}", token_path.display()))
     })?;
     let config = Config::load_deployed(directory)?;
     let lock = PendingSetup::lock_directory(directory, Some(token_path))?;
