@@ -61,7 +61,7 @@ were given after 125 s. In a roll-out of 2,000, the admin admits only the 600 fi
 
 Those logs also showed that 119 of the 300 machines that lost the race to be first reported "already used; ask for a new invitation" for a moment. A refused machine now asks the inviter for the member's devices first.
 
-The fault test's `enrollment` scenario passed with seed 1: 5 rounds, 155 faults, 20 enrolments and 4,850 commands.
+The fault test's `enrollment` scenario passed with seed 1: 5 rounds, 155 faults, 20 enrolments and 4,850 commands. Two rounds with seed 2 passed too.
 
 ## What remains
 

@@ -121,6 +121,15 @@ class AccessTests(CheckerTestCase):
         self.history.add_call(3, "join token2")
         self.assert_failed_checks("tokens")
 
+    def test_enrollment_adds_a_device_loses_one_or_keeps_a_token(self) -> None:
+        outcome = {"expected_ids": ["a", "b"], "listed_ids": ["a", "b"], "kept_tokens": [], "has_impostor_asked": True}
+        self.history.add_event("enrollment", None, **outcome)
+        self.assert_failed_checks()
+        for change in ({"listed_ids": ["a", "b", "c"]}, {"listed_ids": ["a"]}, {"kept_tokens": [4]}):
+            self.history = HistoryBuilder()
+            self.history.add_event("enrollment", None, **outcome | change)
+            self.assert_failed_checks("enrollments")
+
     def test_new_device_lacks_an_earlier_key_of_its_member(self) -> None:
         self.history.agree_on_list(FILE_ID)
         self.history.join_group(4)

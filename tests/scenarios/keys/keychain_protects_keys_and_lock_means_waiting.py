@@ -1,7 +1,7 @@
 """A device's keys must be usable only with a real Secret Service, and a locked one must mean waiting, not a restore.
 
 Steps:
-1. An existing admin converts its running device, which has the root key and an unused token. One device joins, one enrols.
+1. An existing admin converts its running device, which has the root key and an unused token. New devices join.
 2. The admin's daemon starts while the keychain is locked, and the keychain is then unlocked.
 3. The keychain is lost. The backup of the storage key restores it, and later stores the keys plain without a keychain.
 
