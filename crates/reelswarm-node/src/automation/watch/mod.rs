@@ -68,8 +68,8 @@ impl Rule for Watch {
         state.inherit_stacks(&context.state_path).await?;
         let paths = self.list_items().await?;
         if !self.include_existing {
-            for path in paths {
-                let record = match self.inspect_item(&path).await {
+            for (path, fingerprint) in self.inspect_items(Vec::from_iter(paths)).await? {
+                let record = match fingerprint {
                     Ok(fingerprint) => ItemRecord::new(Some(fingerprint), ItemStatus::Existing),
                     Err(_) if matches!(tokio::fs::try_exists(&path).await, Ok(false)) => continue,
                     // A later listing would count the exports that are made until then as existing.
@@ -174,6 +174,16 @@ impl Watch {
         self.read_item(path, compute_fingerprint).await
     }
 
+    async fn inspect_items(
+        &self,
+        paths: Vec<PathBuf>,
+    ) -> Result<Vec<(PathBuf, Result<Fingerprint, NodeError>)>, NodeError> {
+        let link_policy = LinkPolicy::new(self.follow_links);
+        let inspect_item =
+            move |path: PathBuf| (path.clone(), compute_fingerprint(&path, link_policy).map_err(NodeError::from));
+        run_blocking(move || Ok::<_, NodeError>(paths.into_iter().map(inspect_item).collect())).await
+    }
+
     /// Calls `read` on a blocking thread.
     async fn read_item<T: Send + 'static>(
         &self,
@@ -220,11 +230,23 @@ impl Watcher<'_> {
         let unsettled = self.observations.iter().filter(|(_, observation)| !observation.is_settled);
         paths.extend(unsettled.map(|(path, _)| path.clone()));
         paths.extend(self.schedule.select_rescans(&self.observations, Observation::count_files, Instant::now()));
+        // The items that are probably handled share one blocking call. A call for each would cost more than its inspection.
+        let (recorded_paths, mut paths): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| {
+            self.get_record(path).is_some()
+                && self.observations.get(path).is_none_or(|observation| observation.is_settled)
+        });
+        for (path, fingerprint) in self.rule.inspect_items(recorded_paths).await? {
+            if self.is_handled(&path, &fingerprint) {
+                self.poll_item(path, fingerprint).await?;
+            } else {
+                paths.push(path);
+            }
+        }
+        paths.sort();
         for path in paths {
             self.record_outcomes(MAX_SEALING_COUNT - 1).await?;
-            if !self.is_sealing(&path) {
-                self.poll_item(path).await?;
-            }
+            let fingerprint = self.rule.inspect_item(&path).await;
+            self.poll_item(path, fingerprint).await?;
         }
         self.share_times = None;
         if self.is_dirty {
@@ -322,19 +344,23 @@ impl Watcher<'_> {
         self.is_dirty = true;
     }
 
-    fn is_handled(&self, path: &Path, observation: &Observation) -> bool {
+    fn is_handled(&self, path: &Path, fingerprint: &Result<Fingerprint, NodeError>) -> bool {
         let recorded = self.get_record(path).and_then(|record| record.fingerprint.as_ref());
-        recorded.is_some() && recorded == observation.fingerprint.as_ref().ok()
+        recorded.is_some() && recorded == fingerprint.as_ref().ok()
     }
 
-    async fn poll_item(&mut self, path: PathBuf) -> Result<(), NodeError> {
+    async fn poll_item(&mut self, path: PathBuf, fingerprint: Result<Fingerprint, NodeError>) -> Result<(), NodeError> {
+        if self.is_sealing(&path) {
+            return Ok(());
+        }
         self.check_pending_share(&path);
-        let fingerprint = self.rule.inspect_item(&path).await;
         let mut observation = match self.observations.remove(&path) {
             Some(previous) if previous.fingerprint == fingerprint => previous,
             previous => Observation::new(fingerprint, previous.as_ref(), Instant::now()),
         };
-        if !self.is_handled(&path, &observation) && observation.is_due(self.rule.quiet_period, Instant::now()) {
+        if !self.is_handled(&path, &observation.fingerprint)
+            && observation.is_due(self.rule.quiet_period, Instant::now())
+        {
             match self.start_share(&path, &mut observation).await {
                 Ok(waiting_reason) => observation.record_attempt(waiting_reason, false),
                 Err(error) => observation.record_attempt(Some(error), true),
@@ -342,7 +368,9 @@ impl Watcher<'_> {
             self.record_start().await?;
         }
         (observation.is_settled, observation.hold_reason) = (false, None);
-        if let Some(record) = self.get_record(&path).filter(|_| self.is_handled(&path, &observation)).cloned() {
+        if let Some(record) =
+            self.get_record(&path).filter(|_| self.is_handled(&path, &observation.fingerprint)).cloned()
+        {
             observation.is_settled = record.get_share().is_none_or(|share| !share.is_pending);
             observation.hold_reason = if let ItemStatus::Held(reason) = record.status { Some(reason) } else { None };
             if record.was_absent {
