@@ -39,6 +39,10 @@ def read_process_usage(pid: int) -> ProcessUsage:
     return ProcessUsage(read_cpu_s(pid), peak_rss_kib * 1024 / 1e6)
 
 
+def read_io_counter(pid: int, name: str) -> int:
+    return int(dict(line.split(":") for line in Path(f"/proc/{pid}/io").read_text().splitlines())[name])
+
+
 def read_host_ticks() -> tuple[int, int]:
     """Returns (busy_ticks, total_ticks) of the cores that this process may use."""
     names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
