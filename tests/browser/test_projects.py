@@ -90,3 +90,36 @@ def test_required_audience_pauses_a_watch_until_it_has_one(group: Group, page: P
     dialog.get_by_label("Project").select_option(label="otter")
     dialog.get_by_role("button", name="Subscribe").click()
     expect(page.get_by_role("group", name="Fetch every share in project otter")).to_be_visible()
+
+
+def test_sharer_accepts_the_requests_of_a_hire_and_a_wrap(group: Group, page: Page, tmp_path: Path) -> None:
+    alice, ben, carla = (group.start_node(name) for name in ["alice", "ben", "carla"])
+    alice.run_json("project", "create", "Otter")
+    alice.run_json("project", "add", "Otter", "alice", "ben")
+    source_path = tmp_path / "<i>finale.mov"
+    source_path.write_bytes(os.urandom(1000))
+    alice.run_json("share", str(source_path), "--project", "Otter")
+    open_page(page, alice)
+    press_keys(page, "4")
+    dialog = page.get_by_role("dialog")
+
+    page.get_by_role("button", name="Members…").click()
+    dialog.get_by_label("carla").check()
+    dialog.get_by_label("Ask the sharers").check()
+    dialog.get_by_role("button", name="Save").click()
+    expect(dialog).to_have_count(0)
+    page.get_by_role("button", name="Requests…").click()
+    expect(dialog).to_contain_text("alice has yet to reshare 1 file.")
+    dialog.get_by_role("button", name="Close").click()
+    page.get_by_role("button", name="Review…").click()
+    expect(dialog).to_contain_text("carla will get the keys.")
+    expect(dialog.get_by_label("Files")).to_have_text("<i>finale.mov")
+    dialog.get_by_role("button", name="Reshare").click()
+    wait_until(lambda: "private_name" in carla.run_json("list")["files"][0])
+    expect(page.get_by_role("button", name="Review…")).to_have_count(0)
+
+    page.get_by_role("button", name="Close…").click()
+    dialog.get_by_role("button", name="Close the project").click()
+    page.get_by_role("button", name="Review…").click()
+    dialog.get_by_role("button", name="Retract").click()
+    wait_until(lambda: not ben.run_json("list")["files"])

@@ -31,6 +31,7 @@ mod membership;
 mod payload;
 mod postponed;
 mod project_files;
+mod project_requests;
 mod projects;
 mod query;
 mod ranges;
@@ -68,6 +69,7 @@ pub use payload::{
     Manifest, Payload, RemovalTarget, Remove, Retract, Revoke, Role, Withhold, Wraps,
 };
 pub use project_files::{Audience, MAX_PRIVATE_DESCRIPTION_BYTES, MAX_PROJECT_RECORD_BYTES, PrivateDescription};
+pub use project_requests::{ProjectRequest, RequestKind};
 pub use projects::{Project, ProjectAction, ProjectChange, Projects};
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};

@@ -33,8 +33,10 @@ pub enum ProjectChange {
 pub enum ProjectAction {
     AddMembers(Vec<MemberId>),
     RemoveMembers(Vec<MemberId>),
-    /// The project takes no further file.
+    /// The project takes no further file, and its sharers are asked to retract theirs.
     Close,
+    /// Asks the sharers to reshare the files that these members cannot read. It lapses with a member's next removal.
+    RequestHistory(Vec<MemberId>),
 }
 
 impl ProjectChange {
@@ -42,7 +44,10 @@ impl ProjectChange {
         match self {
             Self::Create { name } => check_label("project name", name),
             Self::Update { parent_ids, action, .. } => {
-                if let ProjectAction::AddMembers(member_ids) | ProjectAction::RemoveMembers(member_ids) = action {
+                if let ProjectAction::AddMembers(member_ids)
+                | ProjectAction::RemoveMembers(member_ids)
+                | ProjectAction::RequestHistory(member_ids) = action
+                {
                     check_length("member list", member_ids.len(), 1..=MAX_PROJECT_LIST_LENGTH)?;
                 }
                 check_length("parent list", parent_ids.len(), 0..=MAX_PROJECT_LIST_LENGTH)
@@ -131,9 +136,33 @@ impl Project {
         removals.filter(|(member_id, _)| member_ids.contains(member_id)).map(|(_, entry_id)| entry_id).collect()
     }
 
+    /// Returns the members on the roster that a valid request names, if that cites each of their removals.
+    pub(crate) fn list_history_members(&self) -> BTreeSet<MemberId> {
+        let mut requested_ids = BTreeSet::new();
+        for (entry_id, update) in self.updates.iter().filter(|(_, update)| update.is_valid) {
+            let ProjectAction::RequestHistory(member_ids) = &update.action else { continue };
+            let (cited_updates, mut member_ids) =
+                (self.list_cited_updates(&[*entry_id]), BTreeSet::from_iter(member_ids));
+            for (_, later) in self.updates.iter().filter(|(entry_id, _)| !cited_updates.contains_key(entry_id)) {
+                if let ProjectAction::RemoveMembers(removed_ids) = &later.action {
+                    member_ids.retain(|member_id| !removed_ids.contains(member_id));
+                }
+            }
+            requested_ids.extend(member_ids);
+        }
+        &requested_ids & &self.roster
+    }
+
     /// Returns the members that are on the roster now, and that were on it after `change_ids` and the updates that those
     /// cite, except for removals that are not valid. Hashes link the updates, so no admin can backdate an addition.
     fn list_entitled_members(&self, change_ids: &[EntryId]) -> BTreeSet<MemberId> {
+        let updates = self.list_cited_updates(change_ids);
+        let valid_updates = updates.iter().map(|(id, update)| (*id, *update)).filter(|(_, update)| update.is_valid);
+        &Tally::new(valid_updates).compute_roster() & &self.roster
+    }
+
+    /// Returns `change_ids`, and the updates that they cite directly or through others.
+    fn list_cited_updates(&self, change_ids: &[EntryId]) -> BTreeMap<&EntryId, &Update> {
         let (mut updates, mut worklist) = (BTreeMap::new(), change_ids.to_vec());
         while let Some(entry_id) = worklist.pop() {
             if let Some((entry_id, update)) = self.updates.get_key_value(&entry_id)
@@ -142,8 +171,7 @@ impl Project {
                 worklist.extend(&update.parent_ids);
             }
         }
-        let valid_updates = updates.iter().map(|(id, update)| (*id, *update)).filter(|(_, update)| update.is_valid);
-        &Tally::new(valid_updates).compute_roster() & &self.roster
+        updates
     }
 }
 

@@ -11,7 +11,7 @@ use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{
     AutomationCommand, DeliveryArguments, DevicesArguments, EnrollmentCommand, KeyStorageArguments, KeysCommand,
-    ProjectCommand, RecipientArguments, SendArguments, ServiceManager, SiteCommand,
+    ProjectCommand, RecipientArguments, RequestsCommand, SendArguments, ServiceManager, SiteCommand,
 };
 
 const HELP_FOOTER: &str = "\
@@ -186,6 +186,11 @@ pub enum ClientCommand {
     /// List the projects, or decide who is in them
     #[command(subcommand)]
     Project(ProjectCommand),
+    /// List what admins ask you to reshare or retract, or accept a request
+    Requests {
+        #[command(subcommand)]
+        command: Option<RequestsCommand>,
+    },
     /// List the sites, or declare their networks and limits
     #[command(subcommand)]
     Site(SiteCommand),

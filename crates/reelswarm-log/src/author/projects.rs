@@ -51,6 +51,7 @@ fn build_updates(project_id: ProjectId, project: &Project, action: ProjectAction
         }
         // It is also signed for a member that is not on the roster here, since it outranks an addition on its way.
         ProjectAction::RemoveMembers(ids) => split_members(BTreeSet::from_iter(ids), ProjectAction::RemoveMembers),
+        ProjectAction::RequestHistory(ids) => split_members(BTreeSet::from_iter(ids), ProjectAction::RequestHistory),
         ProjectAction::Close => Vec::from_iter((!project.is_closed).then_some(action)),
     };
     let parent_lists: Vec<Vec<EntryId>> = split_ids(parent_ids).collect();

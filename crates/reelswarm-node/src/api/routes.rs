@@ -17,12 +17,13 @@ use super::enrollment_messages::{ApproveMachines, ListWaitingMachines, MachineLi
 use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
     automation, delivery, diagnosis, enrollment, fetching, fleet, membership, own_files, projects, queries, reading,
-    reports, sharing, sites, storage, web_page,
+    reports, requests, sharing, sites, storage, web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
 use super::project_messages::{
-    AddProjectMembers, ChangedProject, CreateProject, ListProjects, ProjectList, RemoveProjectMembers, RequireAudience,
+    AcceptRequest, AddProjectMembers, ChangedProject, CloseProject, CreateProject, GetProjectStatus, ListProjects,
+    ListRequests, ProjectList, ProjectStatus, RemoveProjectMembers, RequestList, RequestSummary, RequireAudience,
 };
 use super::site_messages::{AddSiteNetworks, LimitSite, ListSites, RemoveSiteNetworks, Site, SiteList};
 use super::status::NodeStatus;
@@ -155,6 +156,10 @@ define_routes! {
     POST "/v1/projects"      CreateProject    => Change<ChangedProject>,    projects::create_project;
     POST "/v1/projects/add"  AddProjectMembers => Change<ChangedProject>,   projects::add_members;
     POST "/v1/projects/remove" RemoveProjectMembers => Change<ChangedProject>, projects::remove_members, BestEffort;
+    POST "/v1/projects/close" CloseProject    => Change<ChangedProject>,    projects::close_project;
+    GET  "/v1/projects/status" GetProjectStatus => ProjectStatus,           requests::get_project_status;
+    GET  "/v1/requests"      ListRequests     => RequestList,               requests::list_requests;
+    POST "/v1/requests/accept" AcceptRequest  => Change<RequestSummary>,    requests::accept_request;
     POST "/v1/projects/require" RequireAudience => Change<ProjectList>,     projects::require_audience, BestEffort;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page, Local;
     GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory, Local;

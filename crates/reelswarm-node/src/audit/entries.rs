@@ -124,6 +124,9 @@ fn describe_project_change(log: &Log, change: ProjectChange) -> String {
                     format!("added to project {name}: {}", name_members(member_ids))
                 }
                 ProjectAction::RemoveMembers(ids) => format!("removed from project {name}: {}", name_members(ids)),
+                ProjectAction::RequestHistory(ids) => {
+                    format!("requested the history of project {name} for: {}", name_members(ids))
+                }
                 ProjectAction::Close => format!("closed project {name}"),
             }
         }

@@ -19,6 +19,7 @@ mod queries;
 mod reading;
 mod removal;
 mod reports;
+mod requests;
 mod setup;
 mod sharing;
 mod sites;
@@ -38,6 +39,7 @@ pub use self::enrollment::EnrollmentCommand;
 pub use self::installation::ServiceManager;
 pub use self::keys::{KeyStorageArguments, KeysCommand};
 pub use self::projects::ProjectCommand;
+pub use self::requests::RequestsCommand;
 pub use self::sites::SiteCommand;
 use crate::arguments::{ClientCommand, Command, InvitationsCommand, SharesCommand};
 use crate::output::{Failure, Format, print_diagnostic};
@@ -129,6 +131,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Reshare(selector) => own_files::reshare_files(session, selector).await,
         ClientCommand::Members => membership::list_members(session).await,
         ClientCommand::Devices(arguments) => devices::list_devices(session, arguments).await,
+        ClientCommand::Requests { command } => requests::run_command(session, command).await,
         ClientCommand::Project(command) => projects::run_command(session, command).await,
         ClientCommand::Site(command) => sites::run_command(session, command).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,

@@ -2,15 +2,18 @@
 
 use clap::Subcommand;
 use reelswarm_node::api::project_messages::{
-    AddProjectMembers, ChangedProject, CreateProject, ListProjects, ProjectList, RemoveProjectMembers, RequireAudience,
-    RosterChange,
+    AddProjectMembers, ChangedProject, CloseProject, CreateProject, GetProjectStatus, ListProjects, ProjectList,
+    ProjectStatus, RemoveProjectMembers, RequireAudience,
 };
 use reelswarm_node::catalog::{NamedDevice, ProjectSummary, name_devices};
 use reelswarm_node::text::abbreviate_id;
 
 use super::CommandResult;
+use super::requests::render_waiting_sharers;
 use crate::output::table::render_table;
-use crate::session::Session;
+use crate::session::{Session, confirm_action};
+
+const REQUEST_NOTE: &str = "Each sharer now sees the request in `reelswarm requests`. `reelswarm project status` shows who has not accepted it.";
 
 #[derive(Subcommand)]
 pub enum ProjectCommand {
@@ -24,7 +27,19 @@ pub enum ProjectCommand {
         /// Names or IDs
         #[arg(value_name = "MEMBER", required = true)]
         members: Vec<String>,
+        /// Also ask each sharer to give them the earlier files
+        #[arg(long)]
+        request_history: bool,
     },
+    /// End a project for good, and ask each sharer to retract its files
+    Close {
+        name: String,
+        /// Do not ask for confirmation
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Show which sharers have not accepted a request yet
+    Status { name: String },
     /// Withhold a project's later files from members; they keep the keys that they have
     Remove {
         name: String,
@@ -52,12 +67,26 @@ pub async fn run_command(session: &Session, command: ProjectCommand) -> CommandR
             client.send_request(CreateProject { name }).await?,
             "Add its members, yourself included, with `reelswarm project add`.",
         ),
-        ProjectCommand::Add { name, members } => (
-            client.send_request(AddProjectMembers(RosterChange { project: name, members })).await?,
-            "A new member gets an earlier file once its sharer runs `reelswarm reshare --project`.",
+        ProjectCommand::Status { name } => {
+            let render_status = |ProjectStatus { project, requests }: &ProjectStatus| {
+                format!("{}\n\n{}", render_projects(std::slice::from_ref(project)), render_waiting_sharers(requests))
+            };
+            return session.print_reply(GetProjectStatus { project: name }, render_status).await;
+        }
+        ProjectCommand::Close { name, yes } => {
+            confirm_action(&format!("Close the project {name} for good?"), yes)?;
+            (client.send_request(CloseProject { project: name }).await?, REQUEST_NOTE)
+        }
+        ProjectCommand::Add { name, members, request_history } => (
+            client.send_request(AddProjectMembers { project: name, members, request_history }).await?,
+            if request_history {
+                REQUEST_NOTE
+            } else {
+                "A new member gets no earlier file; --request-history asks the sharers for those."
+            },
         ),
         ProjectCommand::Remove { name, members } => (
-            client.send_request(RemoveProjectMembers(RosterChange { project: name, members })).await?,
+            client.send_request(RemoveProjectMembers { project: name, members }).await?,
             "A removed member gets no later file, and can still fetch the earlier ones until they are retracted.",
         ),
     };

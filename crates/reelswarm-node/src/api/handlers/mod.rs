@@ -13,6 +13,7 @@ pub(super) mod projects;
 pub(super) mod queries;
 pub(super) mod reading;
 pub(super) mod reports;
+pub(super) mod requests;
 pub(super) mod sharing;
 pub(super) mod sites;
 pub(super) mod storage;

@@ -9,10 +9,10 @@ use reelswarm_proto::replica::Command;
 use crate::api::Services;
 use crate::api::messages::Change;
 use crate::api::project_messages::{
-    AddProjectMembers, ChangedProject, CreateProject, ListProjects, ProjectList, RemoveProjectMembers, RequireAudience,
-    RosterChange,
+    AddProjectMembers, ChangedProject, CloseProject, CreateProject, ListProjects, ProjectList, RemoveProjectMembers,
+    RequireAudience,
 };
-use crate::catalog::{NamedDevice, select_member};
+use crate::catalog::{NamedDevice, ProjectSummary, select_member};
 use crate::error::{ErrorKind, NodeError};
 
 /// The first release that knows projects.
@@ -35,18 +35,31 @@ pub async fn create_project(services: &Services, request: CreateProject) -> Resu
 }
 
 pub async fn add_members(services: &Services, request: AddProjectMembers) -> Result<Change<ChangedProject>, NodeError> {
-    change_roster(services, request.0, ProjectAction::AddMembers, |_, selector| {
-        services.catalog.resolve_member(selector)
-    })
-    .await
+    let project_id = services.catalog.resolve_project(&request.project)?;
+    let member_ids = resolve_members(&request.members, |selector| services.catalog.resolve_member(selector))?;
+    if request.request_history && find_project(services, project_id)?.is_closed {
+        return Err(NodeError::refusal("the project is closed, so its sharers are asked to retract their files"));
+    }
+    update_project(services, project_id, ProjectAction::AddMembers(member_ids.clone())).await?;
+    if request.request_history {
+        update_project(services, project_id, ProjectAction::RequestHistory(member_ids)).await?;
+    }
+    report_project(services, project_id).await
+}
+
+pub async fn close_project(services: &Services, request: CloseProject) -> Result<Change<ChangedProject>, NodeError> {
+    let project_id = services.catalog.resolve_project(&request.project)?;
+    update_project(services, project_id, ProjectAction::Close).await?;
+    report_project(services, project_id).await
 }
 
 pub async fn remove_members(
     services: &Services,
     request: RemoveProjectMembers,
 ) -> Result<Change<ChangedProject>, NodeError> {
+    let project_id = services.catalog.resolve_project(&request.project)?;
     // A suspended member is not current, and would be on the roster again after its reinstatement.
-    let resolve_member = |project_id, selector: &str| {
+    let resolve_member = |selector: &str| {
         let member_id = services.replica.read_log(|log| {
             let is_on_roster = |id| {
                 log.get_member_id(id).is_some_and(|member_id| log.get_projects().is_on_roster(project_id, member_id))
@@ -55,23 +68,23 @@ pub async fn remove_members(
         });
         member_id?.map_or_else(|| services.catalog.resolve_member(selector), Ok)
     };
-    change_roster(services, request.0, ProjectAction::RemoveMembers, resolve_member).await
+    let member_ids = resolve_members(&request.members, resolve_member)?;
+    update_project(services, project_id, ProjectAction::RemoveMembers(member_ids)).await?;
+    report_project(services, project_id).await
 }
 
-async fn change_roster(
-    services: &Services,
-    RosterChange { project, members }: RosterChange,
-    build_action: fn(Vec<MemberId>) -> ProjectAction,
-    resolve_member: impl Fn(ProjectId, &str) -> Result<MemberId, NodeError>,
-) -> Result<Change<ChangedProject>, NodeError> {
-    if members.is_empty() {
+fn resolve_members(
+    selectors: &[String],
+    resolve_member: impl Fn(&str) -> Result<MemberId, NodeError>,
+) -> Result<Vec<MemberId>, NodeError> {
+    if selectors.is_empty() {
         return Err(NodeError::new(ErrorKind::Usage, "`members` must name at least one member"));
     }
-    let project_id = services.catalog.resolve_project(&project)?;
-    let action =
-        build_action(members.iter().map(|selector| resolve_member(project_id, selector)).collect::<Result<_, _>>()?);
-    services.replica.run_command(Command::ChangeProjects(ProjectCommand::Update { project_id, action })).await?;
-    report_project(services, project_id).await
+    selectors.iter().map(|selector| resolve_member(selector)).collect()
+}
+
+async fn update_project(services: &Services, project_id: ProjectId, action: ProjectAction) -> Result<(), NodeError> {
+    services.replica.run_command(Command::ChangeProjects(ProjectCommand::Update { project_id, action })).await.map(drop)
 }
 
 pub async fn require_audience(services: &Services, request: RequireAudience) -> Result<Change<ProjectList>, NodeError> {
@@ -80,9 +93,13 @@ pub async fn require_audience(services: &Services, request: RequireAudience) -> 
     Ok(services.report_change(list_projects(services, ListProjects {}).await?).await)
 }
 
-async fn report_project(services: &Services, project_id: ProjectId) -> Result<Change<ChangedProject>, NodeError> {
+pub(super) fn find_project(services: &Services, project_id: ProjectId) -> Result<ProjectSummary, NodeError> {
     let project = services.catalog.list_projects().into_iter().find(|project| project.project_id == project_id);
-    let project = project.ok_or(AuthorError::UnknownProject(project_id))?;
+    Ok(project.ok_or(AuthorError::UnknownProject(project_id))?)
+}
+
+async fn report_project(services: &Services, project_id: ProjectId) -> Result<Change<ChangedProject>, NodeError> {
+    let project = find_project(services, project_id)?;
     let outdated_devices = list_outdated_devices(services, |member_id| project.member_ids.contains(&member_id));
     Ok(services.report_change(ChangedProject { project, outdated_devices }).await)
 }

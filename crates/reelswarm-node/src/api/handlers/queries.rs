@@ -26,6 +26,7 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
     status.warnings.extend(status.is_admin.then(|| services.catalog.describe_restrictions()).flatten());
     status.warnings.extend(services.catalog.describe_missed_members());
     status.warnings.extend(super::enrollment::describe_waiting_machines(services));
+    status.warnings.extend(super::requests::describe_open_requests(services));
     status.warnings.extend(describe_damaged_records(&services.data_directory).await);
     status.warnings.extend(services.metrics_error.lock().clone());
     status.warnings.extend(list_fleet_warnings(services, status.is_admin));

@@ -45,6 +45,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/views/removal.js",
     "/scripts/views/unconfirmed.js",
     "/scripts/views/waiting-machines.js",
+    "/scripts/views/requests.js",
     "/scripts/views/sites.js",
     "/scripts/views/subscriptions.js",
     "/scripts/views/transfers.js",

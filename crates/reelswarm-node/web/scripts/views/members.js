@@ -24,6 +24,7 @@ import {
 import { createAccessCache } from "./file-access.js";
 import { renderProjectsCard } from "./projects.js";
 import { openRemoval } from "./removal.js";
+import { renderRequestsCard } from "./requests.js";
 import { renderSitesCard } from "./sites.js";
 import { countEffects, renderUnconfirmedCard } from "./unconfirmed.js";
 import { loadWaitingMachines, renderWaitingMachinesCard } from "./waiting-machines.js";
@@ -52,6 +53,7 @@ const inviteButton = createButton("Invite member…", openMemberInvitation, {
 let members = [];
 let voidedFiles = [];
 let sites = [];
+let requests = [];
 let projectList = { projects: [], outdated_devices: [] };
 let loadedIndexVersion = 0;
 let loadTimeMs = 0;
@@ -61,8 +63,9 @@ const refreshView = coalesceCalls(async () => {
   if (loadedIndexVersion !== state.indexVersion || Date.now() > loadTimeMs + RELOAD_INTERVAL_MS) {
     [loadedIndexVersion, loadTimeMs] = [state.indexVersion, Date.now()];
     inviteButton.hidden = !state.status.is_admin;
-    const replies = await Promise.all(["members", "voided", "sites", "projects"].map((route) => getJson(route)));
-    [{ members }, { files: voidedFiles }, { sites }, projectList] = replies;
+    const routes = ["members", "voided", "sites", "projects", "requests"];
+    const replies = await Promise.all(routes.map((route) => getJson(route)));
+    [{ members }, { files: voidedFiles }, { sites }, projectList, { requests }] = replies;
     loadAccess();
   }
   await loadWaitingMachines();
@@ -76,6 +79,7 @@ function renderMembers() {
     content,
     !state.status?.is_admin && createHint("This is not an admin device, so it cannot invite or remove members."),
     renderWaitingMachinesCard(),
+    renderRequestsCard(requests),
     renderUnconfirmedCard(),
     voidedFiles.length > 0 && createCard("Voided shares", createCardRows(voidedFiles, renderVoidedFile)),
     renderProjectsCard(projectList, members),

@@ -17,6 +17,7 @@ import {
   createInput,
   createTags,
 } from "../widgets.js";
+import { openClosure, openProjectStatus } from "./requests.js";
 
 /** `list` is the reply of `GET /v1/projects`, and `members` are those of `GET /v1/members`. */
 export function renderProjectsCard({ projects, is_audience_required, outdated_devices }, members) {
@@ -62,6 +63,10 @@ function renderProject(project, members) {
         project.file_count > 0 &&
         createButton("Reshare mine…", () => openReshare(project), { variant: "quiet" }),
       state.status.is_admin && createButton("Members…", () => openRoster(project, members), { variant: "quiet" }),
+      state.status.is_admin && createButton("Requests…", () => openProjectStatus(project), { variant: "quiet" }),
+      state.status.is_admin &&
+        !project.is_closed &&
+        createButton("Close…", () => openClosure(project), { variant: "quiet" }),
     ],
   });
 }
@@ -95,6 +100,7 @@ function openRoster({ project_id, name, member_ids }, members) {
   options.sort((left, right) => right.wasMember - left.wasMember);
   const listChanges = (isAdded) =>
     options.filter(({ wasMember, input }) => input.checked === isAdded && wasMember !== isAdded);
+  const historyInput = createInput({ type: "checkbox" });
   const summary = createElement("div", { role: "status" });
   function renderSummary() {
     const [added, removed] = [true, false].map((isAdded) => listChanges(isAdded).map(({ member }) => member.name));
@@ -117,13 +123,16 @@ function openRoster({ project_id, name, member_ids }, members) {
       createInput({ type: "search", placeholder: "Name", "aria-label": "Filter members", oninput: filterOptions }),
       createElement("div.roster", { role: "group", "aria-label": "Members", onchange: renderSummary }, elements),
       summary,
+      createElement("label.inline", {}, historyInput, "Ask the sharers to give added members the earlier files"),
     ],
     submitLabel: "Save",
     onSubmit: async () => {
       let reply;
       for (const [route, isAdded] of Object.entries({ "projects/remove": false, "projects/add": true })) {
         const changedIds = listChanges(isAdded).map(({ member }) => member.member_id);
-        if (changedIds.length > 0) reply = await postJson(route, { project: project_id, members: changedIds });
+        const history = isAdded && { request_history: historyInput.checked };
+        if (changedIds.length > 0)
+          reply = await postJson(route, { project: project_id, members: changedIds, ...history });
       }
       if (reply) showChange(reply, `Saved the members of “${name}”.`);
       invalidateIndex();
