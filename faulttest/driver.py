@@ -23,6 +23,8 @@ from faulttest.node import Node
 from faulttest.output_workload import OutputClient
 from faulttest.recovery import Recovery
 from faulttest.schedule import OPERATIONS, Fault, Round, plan_rounds
+from faulttest.settings import PERMANENT_NODE_COUNT
+from faulttest.site_changes import audit_sites, change_sites
 from faulttest.watches import Exporter
 from faulttest.workload import Workload
 
@@ -102,6 +104,7 @@ class RandomDriver(RoundDriver):
         exporter.wait_for_shares()
         self._recovery.measure_convergence("export")
         self._recovery.restore_group()
+        audit_sites(group)
         map_concurrently(lambda node: jobs[node].finish_jobs(), group.list_current_nodes(), len(jobs))
         crowd.repeat_fetches()
         self._recovery.verify_files(is_exhaustive=False)
@@ -139,6 +142,9 @@ class RandomDriver(RoundDriver):
                     load.start_task(partial(run_client, self._nodes_by_activity.index(node) + 1, load.stop_event))
             load.start_task(partial(exporter.write_exports, random.Random(f"{seed}/exports"), load.stop_event))
             self._start_further_clients(load, seed)
+            for admin in self._group.machines[:PERMANENT_NODE_COUNT]:
+                rng = random.Random(f"{seed}/sites/{admin.index}")
+                load.start_task(partial(change_sites, admin, rng, load.stop_event))
             load.start_fault(partial(crowd.run_crowd, load))
             load.run_partition(plan.partition)
             # Requests in flight and background repair continue during the measurement.

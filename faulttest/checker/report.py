@@ -21,6 +21,7 @@ from faulttest.checker import (
     projects,
     removals,
     seals,
+    sites,
     storage,
     unconfirmed,
     versions,
@@ -91,6 +92,7 @@ CHECKS = [
     jobs.check_queued_jobs,
     jobs.check_watches,
     deliveries.check_verified_deliveries,
+    sites.check_sites,
     storage.check_quotas,
     storage.check_free_space,
     storage.check_evictions,
@@ -157,6 +159,7 @@ def summarize_run(model: Model) -> dict[str, Any]:
                 "confirm",
                 "reject",
                 "restore",
+                "site",
             )
         },
         "saved_share_count": sum(share.saved_time < math.inf for share in model.shares.values()),

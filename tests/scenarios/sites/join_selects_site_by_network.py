@@ -3,6 +3,7 @@
 Steps:
 1. A regular member and the admin run `site` commands that must be refused.
 2. A machine joins without `--site` before and after the admin declares its network, with the same token.
+3. The admin names a site in another case and Unicode normalization.
 
 Promises: O15. Expected: the first join exits 2 and leaves the token unused. The second selects the smallest network.
 """
@@ -25,7 +26,7 @@ def run_scenario(world):
         (ana, "control characters", "add", "ro\x1bme", "--network", "10.0.0.0/8"),
         (ana, 'belongs to site "paris"', "add", "rome", "--network", "192.0.2.0/24"),
         (ana, "has no network", "remove", "london", "--network", "192.0.2.0/24"),
-        (ana, "neither a device nor a network", "limit", "London", "1 MB/s"),
+        (ana, "neither a device nor a network", "limit", "rome", "1 MB/s"),
         (ana, "not a rate", "limit", "london", "100"),
         (ana, "--time-zone", "limit", "london", "1 MB/s", "--schedule", "Mon 09:00-17:00"),
         (ana, "not a time zone", "limit", "london", "1 MB/s", "--schedule", "Mon 09:00-17:00", "--time-zone", "Mars"),
@@ -50,6 +51,11 @@ def run_scenario(world):
     joiner.ns = ben.ns
     stdout = joiner.cli("join", run_command(ana, "invite", "di")["token"], "--listen", f"{ben.ip}:26002")[1]
     world.expect('"paris"' in stdout, "`--listen` selects the same site", stdout)
+    run_command(ana, "site", "add", "Z\u00fcrich", "--network", "198.51.100.0/24")
+    site = run_command(ana, "site", "add", "ZU\u0308RICH", "--network", "203.0.113.0/24")
+    world.expect(
+        site["name"] == "Z\u00fcrich" and len(site["networks"]) == 2, "another spelling is the same site", site
+    )
     networks = run_command(ana, "site", "remove", "paris", "--network", "192.0.2.0/24")["networks"]
     world.expect(networks == [f"{ben.ip}/32", "2001:db8::/32"], "the other networks stay", networks)
 

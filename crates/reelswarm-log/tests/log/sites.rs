@@ -50,7 +50,17 @@ fn only_the_changes_of_admin_devices_count() {
     assert_eq!(fold_limit(&mut group), 0);
     change_site(&mut group, ADMIN, create_limit(7)).unwrap();
     assert_eq!(fold_limit(&mut group), 7);
-    assert_eq!(change_site(&mut group, ADMIN, create_limit(7)), Ok(Vec::new()));
+}
+
+#[test]
+fn change_without_a_local_effect_overrides_an_earlier_one_from_across_a_partition() {
+    let mut group = Group::new(1, 0);
+    let second_admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    group.sync_all();
+    change_site(&mut group, second_admin, SiteChange { version: 100, ..create_limit(5) }).unwrap();
+    change_site(&mut group, ADMIN, SiteChange { version: 200, ..create_limit(0) }).unwrap();
+    group.sync_all();
+    assert_eq!(fold_limit(&mut group), 0);
 }
 
 #[test]

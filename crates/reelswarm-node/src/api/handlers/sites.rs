@@ -14,6 +14,7 @@ use crate::catalog::NamedDevice;
 use crate::config::parse_site_name;
 use crate::error::{ErrorKind, NodeError};
 use crate::sites::{format_schedule, get_active_rate, parse_network, parse_site_limit};
+use crate::text::fold_text;
 use crate::wall_clock::get_unix_seconds;
 
 /// The first version that takes part in the budget of a site's link.
@@ -26,7 +27,7 @@ pub async fn list_sites(services: &Services, _: ListSites) -> Result<SiteList, N
 }
 
 pub async fn add_networks(services: &Services, request: AddSiteNetworks) -> Result<Change<Site>, NodeError> {
-    let (name, networks) = parse_networks(&request.name, &request.networks)?;
+    let (name, networks) = parse_networks(services, &request.name, &request.networks)?;
     let sites = read_sites(services);
     let mut owners = networks.iter().filter_map(|network| sites.networks.get_key_value(network));
     if let Some((network, owner)) = owners.find(|(_, owner)| **owner != name) {
@@ -37,7 +38,7 @@ pub async fn add_networks(services: &Services, request: AddSiteNetworks) -> Resu
 }
 
 pub async fn remove_networks(services: &Services, request: RemoveSiteNetworks) -> Result<Change<Site>, NodeError> {
-    let (name, networks) = parse_networks(&request.name, &request.networks)?;
+    let (name, networks) = parse_networks(services, &request.name, &request.networks)?;
     let site_networks = read_sites(services).list_networks(&name);
     if let Some(network) = networks.iter().find(|network| !site_networks.contains(network)) {
         return Err(NodeError::other(format!("site {name:?} has no network {network}")));
@@ -46,11 +47,11 @@ pub async fn remove_networks(services: &Services, request: RemoveSiteNetworks) -
 }
 
 pub async fn limit_site(services: &Services, request: LimitSite) -> Result<Change<Site>, NodeError> {
-    let name = parse_site_name(&request.name).map_err(create_usage_error)?;
+    let name = resolve_site_name(services, &request.name)?;
     let limit = parse_site_limit(&request.rate, request.schedule.as_deref(), request.time_zone.as_deref());
     let limit = limit.map_err(create_usage_error)?;
     if !list_site_names(services, &read_sites(services)).contains(&name) {
-        return Err(NodeError::other(format!("site {name:?} has neither a device nor a network; letter case matters")));
+        return Err(NodeError::other(format!("site {name:?} has neither a device nor a network")));
     }
     change_site(services, name, SiteAction::SetLimit(limit)).await
 }
@@ -72,9 +73,20 @@ fn create_usage_error(message: String) -> NodeError {
     NodeError::new(ErrorKind::Usage, message)
 }
 
-fn parse_networks(name: &str, networks: &[String]) -> Result<(String, Vec<IpNet>), NodeError> {
+/// Returns the name of the known site that differs from `text` at most in case or Unicode normalization, or a new name.
+fn resolve_site_name(services: &Services, text: &str) -> Result<String, NodeError> {
+    let (name, mut names) =
+        (parse_site_name(text).map_err(create_usage_error)?, list_site_names(services, &read_sites(services)));
+    names.retain(|other| fold_text(other) == fold_text(&name));
+    if names.len() > 1 && !names.contains(&name) {
+        return Err(NodeError::other(format!("site {name:?} matches {names:?}; give one of these names exactly")));
+    }
+    Ok(names.take(&name).or_else(|| names.pop_first()).unwrap_or(name))
+}
+
+fn parse_networks(services: &Services, name: &str, networks: &[String]) -> Result<(String, Vec<IpNet>), NodeError> {
     let networks: Result<BTreeSet<IpNet>, String> = networks.iter().map(|network| parse_network(network)).collect();
-    Ok((parse_site_name(name).map_err(create_usage_error)?, Vec::from_iter(networks.map_err(create_usage_error)?)))
+    Ok((resolve_site_name(services, name)?, Vec::from_iter(networks.map_err(create_usage_error)?)))
 }
 
 fn read_sites(services: &Services) -> Sites {
