@@ -179,6 +179,13 @@ def build_narrow_link(scale: StudioScale, rng: Random, other_count: int = 4, is_
     return studio
 
 
+def build_late_cut(scale: StudioScale, rng: Random) -> Studio:
+    """The other files have filled the narrow link for one bound when the cut starts."""
+    studio = build_narrow_link(scale, rng)
+    studio.shares[0] = scale.create_share(0, range(12, 22), start_s=scale.bound_s, priority=CUT_PRIORITY)
+    return studio
+
+
 def build_urgent_fetches(scale: StudioScale, rng: Random) -> Studio:
     """The cut crosses the narrow link beside 12 fetches of a higher priority, each with 1.6% of its size."""
     studio = build_narrow_link(scale, rng, other_count=0)
@@ -187,6 +194,14 @@ def build_urgent_fetches(scale: StudioScale, rng: Random) -> Studio:
         start_s = (0.1 + 0.2 * index) * scale.bound_s
         share = scale.create_share(1 + index % 4, [22 + index % 4], start_s=start_s, size_factor=0.016)
         studio.shares.append(dataclasses.replace(share, priority=CUT_PRIORITY, name=OTHER_SHARES))
+    return studio
+
+
+def build_urgent_fetches_on_wide_link(scale: StudioScale, rng: Random) -> Studio:
+    """The site link has 10, so the cut has no reason to yield. Each urgent file has a tenth of its size."""
+    studio = build_urgent_fetches(scale, rng)
+    studio.sites[:] = [dataclasses.replace(site, wan=scale.create_link(10)) for site in studio.sites]
+    studio.shares[1:] = [dataclasses.replace(share, size_bytes=scale.size_bytes // 10) for share in studio.shares[1:6]]
     return studio
 
 
@@ -360,8 +375,10 @@ CASES: dict[str, Case] = {
     "wifi": Case(build_wifi),
     "narrow": create_narrow_case(build_narrow_link),
     "narrow-replicas": create_narrow_case(partial(build_narrow_link, is_fetched=False)),
+    "narrow-late": create_narrow_case(build_late_cut),
     "narrow-alone": create_narrow_case(partial(build_narrow_link, other_count=0)),
     "narrow-urgent": Case(build_urgent_fetches, StudioScale(60, 150), StudioScale(1000, 3000)),
+    "wide-urgent": Case(build_urgent_fetches_on_wide_link, StudioScale(60, 150), StudioScale(1000, 3000)),
     "labels-wrong": Case(build_wrong_labels),
     "labels-wrong-sharer": Case(partial(build_wrong_labels, is_sharer_wrong=True)),
     "labels-many": Case(build_many_labels, StudioScale(3, 16), StudioScale(1000, 2000)),

@@ -568,6 +568,7 @@ impl<D: SwarmDirectory> Swarm<D> {
             exchange.handle_tick(download_count, context);
             if let Some(discovery) = discovery.take_if(|_| !exchange.is_fetching()) {
                 discovery.handle_completion(exchange.swarm_id, context);
+                context.budgets.end_download(exchange.swarm_id);
             }
             discovery.iter_mut().for_each(|discovery| discovery.advance(exchange, context));
             exchange.advance(context);

@@ -59,7 +59,8 @@ impl Allocator {
             .flat_map(|(device, reporter)| reporter.report.flows.iter().map(|flow| (*device, *flow)))
             .unzip();
         raise_to_file_classes(&mut flows);
-        if now >= self.next_round_time {
+        let has_top_ended = flows.iter().all(|flow| self.is_lower(flow));
+        if now >= self.next_round_time || has_top_ended {
             self.next_round_time = now + REPORT_INTERVAL;
             self.finish_round(&flows, now);
         }
@@ -154,6 +155,37 @@ mod tests {
 
     use super::*;
     use crate::swarm::{Demand, SwarmId};
+
+    fn create_report(file_index: u8, class: TrafficClass, rate: u64) -> LinkReport {
+        let (swarm_id, demand) = (SwarmId([file_index; _]), Demand { class, crowd_exponent: 0 });
+        let flows = vec![FlowReport { swarm_id, demand, size_bytes: 1 << 30, rate, is_limited: false }];
+        LinkReport { is_delayed: Some(true), flows }
+    }
+
+    /// Returns the grant of a fetch of file 0 after each of `reports` of another device.
+    fn list_grants(reports: [LinkReport; 2]) -> [Option<u64>; 2] {
+        let (mut allocator, mut now) = (Allocator::default(), Duration::ZERO);
+        let [fetcher, other] = [0, 1].map(|byte| DeviceId::from_bytes([byte; _]));
+        let fetch_report = create_report(0, TrafficClass::default(), 1000);
+        allocator.handle_report(fetcher, fetch_report.clone(), None, now);
+        now += REPORT_INTERVAL;
+        reports.map(|report| {
+            allocator.handle_report(fetcher, fetch_report.clone(), None, now - Duration::from_millis(1));
+            allocator.handle_report(other, report, None, now);
+            allocator.handle_report(fetcher, fetch_report.clone(), None, now)[0].1
+        })
+    }
+
+    #[test]
+    fn fetch_yields_to_the_playback_of_another_file_only_until_that_ends() {
+        let grants = list_grants([create_report(1, TrafficClass::Playback, 100), LinkReport::default()]);
+        assert_eq!(grants.map(|rate| rate.is_some()), [true, false]);
+    }
+
+    #[test]
+    fn fetch_does_not_yield_to_the_playback_of_its_own_file() {
+        assert_eq!(list_grants([(); 2].map(|()| create_report(0, TrafficClass::Playback, 100))), [None; 2]);
+    }
 
     #[test]
     fn granted_rates_never_add_up_to_more_than_the_limit() {

@@ -134,6 +134,11 @@ impl Budgets {
         })
     }
 
+    /// The allocator learns of it at once, since other flows may be yielding to this one.
+    pub fn end_download(&mut self, swarm_id: SwarmId) {
+        self.flows.remove(&FlowKey { direction: Direction::Down, is_same_site: false, swarm_id });
+    }
+
     pub fn remove_file(&mut self, swarm_id: SwarmId) {
         for (direction, is_same_site) in PACED_PATHS {
             self.flows.remove(&FlowKey { direction, is_same_site, swarm_id });

@@ -10,7 +10,7 @@ use super::message::{LinkGrant, LinkReport, MAX_FLOW_COUNT};
 use super::{FlowKey, GRANT_LIFETIME, REPORT_INTERVAL, describe_flows};
 use crate::swarm::link_scheduler::Direction;
 use crate::swarm::rendezvous::Rendezvous;
-use crate::swarm::{Context, SwarmId, SwarmMessage, TICK_INTERVAL};
+use crate::swarm::{Context, SwarmId, SwarmMessage, TICK_INTERVAL, TrafficClass};
 
 /// The devices of a site are ranked as its allocator as they would be for a file with this ID.
 const ALLOCATOR_KEY: SwarmId = SwarmId([0; _]);
@@ -30,6 +30,8 @@ pub struct Reporter {
     /// Of the first report that no candidate has answered.
     unanswered_time: Option<Duration>,
     grant_expiry_time: Duration,
+    /// By direction, the highest class in the latest report.
+    reported_classes: [Option<TrafficClass>; 2],
 }
 
 impl Reporter {
@@ -79,9 +81,15 @@ pub fn send_reports(context: &mut Context<'_>) {
         is_due |= is_reported && now >= budgets.reporter.next_report_time;
         is_due |= has_limit && now < flow.start_time + TICK_INTERVAL;
     }
-    if !is_due {
+    let classes = [Direction::Up, Direction::Down].map(|direction| {
+        describe_flows(direction, false, |flow| &flow.site_pacer, context).iter().map(|flow| flow.demand.class).max()
+    });
+    let reported_classes = &mut context.budgets.reporter.reported_classes;
+    let has_ended = classes.iter().zip(*reported_classes).any(|(class, reported)| *class < reported);
+    if !is_due && !has_ended {
         return;
     }
+    *reported_classes = classes;
     let reports = [Direction::Up, Direction::Down].map(|direction| {
         let mut flows = describe_flows(direction, false, |flow| &flow.site_pacer, context);
         flows.sort_by_key(|flow| Reverse(flow.demand));

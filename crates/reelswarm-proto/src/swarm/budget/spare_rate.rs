@@ -12,6 +12,12 @@ const AVERAGED_ROUND_COUNT: usize = 3;
 /// The lower classes yield until the highest has not grown by this factor for `PLATEAU_DURATION`.
 const MIN_GROWTH_FACTOR: f64 = 1.1;
 const PLATEAU_DURATION: Duration = Duration::from_millis(1500);
+/// That time starts once their pieces in flight have arrived: once they exceed their budget by less than this part of
+/// the total.
+const DRAINED_FRACTION: f64 = 0.15;
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(5);
+/// They yield at least this part of the total, or the queue would remain, and a starved transfer could not grow.
+const MIN_YIELDED_FRACTION: f64 = 0.5;
 /// The multiple of its rate that is reserved for the highest class meanwhile, and afterwards. A small or slow transfer
 /// thus does not idle the link.
 const YIELDING_RESERVE_FACTOR: f64 = 3.0;
@@ -89,6 +95,7 @@ pub struct SpareRateEstimator {
     congested_top_rate: f64,
     /// The least that the present experiment concludes, since the pieces of the others may still fill the link.
     min_top_rate: f64,
+    drain_end_time: Duration,
     probe_pause: Duration,
     solo_round_count: u32,
 }
@@ -100,7 +107,9 @@ impl SpareRateEstimator {
             State::Unlimited => None,
             State::Yielding { .. } => {
                 let top_rate = self.recent_rates.front().map_or(0.0, |rates| rates.top).max(self.min_top_rate);
-                Some((self.congested_total_rate - YIELDING_RESERVE_FACTOR * top_rate).max(0.0))
+                let reserve =
+                    (YIELDING_RESERVE_FACTOR * top_rate).max(MIN_YIELDED_FRACTION * self.congested_total_rate);
+                Some((self.congested_total_rate - reserve).max(0.0))
             }
             State::Sharing(share) => Some(share.budget).filter(|budget| budget.is_finite()),
         }
@@ -134,6 +143,7 @@ impl SpareRateEstimator {
                 };
                 self.congested_total_rate = mean_rates.total().max(rates.total());
                 self.congested_top_rate = mean_rates.top;
+                self.drain_end_time = now + MAX_DRAIN_DURATION;
                 self.min_top_rate = match self.state {
                     State::Sharing(share) => TOP_RATE_RETENTION * share.top_rate,
                     _ => 0.0,
@@ -142,6 +152,9 @@ impl SpareRateEstimator {
             }
             State::Yielding { plateau_rate, .. } if is_congested && rates.top > MIN_GROWTH_FACTOR * plateau_rate => {
                 yielding
+            }
+            State::Yielding { plateau_rate, .. } if is_congested && self.is_draining(rates, now) => {
+                State::Yielding { plateau_rate, end_time: now + PLATEAU_DURATION }
             }
             State::Yielding { end_time, .. } if now < end_time => {
                 // The pieces that were in flight still arrive.
@@ -155,6 +168,11 @@ impl SpareRateEstimator {
                 State::Sharing(Share { budget, top_rate, start_time: now, is_link_full })
             }
         };
+    }
+
+    fn is_draining(&self, rates: ClassRates, now: Duration) -> bool {
+        let max_rate = self.get_budget().unwrap_or(f64::INFINITY) + DRAINED_FRACTION * self.congested_total_rate;
+        now < self.drain_end_time && rates.lower > max_rate
     }
 
     fn probe_link(&self, mut share: Share, mean_rates: ClassRates, is_congested: bool, now: Duration) -> Share {
@@ -209,6 +227,15 @@ mod tests {
     fn lower_classes_get_what_the_highest_cannot_use() {
         let rates = simulate_link(100.0, ClassRates { top: 40.0, lower: 400.0 }, false);
         assert!(rates.top > 38.0 && rates.lower > 50.0, "top={}, lower={}", rates.top, rates.lower);
+    }
+
+    #[test]
+    fn experiment_outlasts_the_pieces_that_the_lower_classes_have_in_flight() {
+        let mut estimator = SpareRateEstimator::default();
+        for round in 0..8 {
+            estimator.record_round(ClassRates { top: 1.0, lower: 99.0 }, true, Duration::from_millis(500) * round);
+            assert_eq!(estimator.get_budget(), Some(50.0), "round={round}");
+        }
     }
 
     #[test]
