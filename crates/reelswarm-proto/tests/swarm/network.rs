@@ -77,6 +77,8 @@ pub struct Node {
     pub sends_invalid_pieces: bool,
     /// Tells its coordinator that it is the fastest device, and its neighbours that its uplink is sound.
     pub overstates_itself: bool,
+    /// As an allocator or a witness, it grants this rate to every flow.
+    pub false_granted_rate: Option<u64>,
     pub has_log_backlog: Rc<Cell<bool>>,
     pub limits: Rc<Cell<TrafficLimits>>,
     /// The time of each piece that it has sent to another site, and of each that it has received from one.
@@ -134,6 +136,7 @@ impl Network {
                 is_frozen: false,
                 sends_invalid_pieces: false,
                 overstates_itself: false,
+                false_granted_rate: None,
                 has_log_backlog,
                 limits,
                 site_link_times: Default::default(),
@@ -269,6 +272,9 @@ impl Network {
                 SwarmAction::Send { peer, mut message } => {
                     if node.overstates_itself {
                         overstate_ability(&mut message);
+                    }
+                    if let (SwarmMessage::LinkGrants(grants), Some(_)) = (&mut message, node.false_granted_rate) {
+                        grants.iter_mut().flatten().for_each(|(_, rate)| *rate = node.false_granted_rate);
                     }
                     self.send_packet(sender, peer, Packet::Message(message));
                 }

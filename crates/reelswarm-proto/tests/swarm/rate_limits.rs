@@ -77,6 +77,29 @@ fn loss_of_any_device_of_a_limited_site_costs_only_time() {
     }
 }
 
+/// One of the four is the allocator, and two are its witnesses.
+#[test]
+fn device_that_grants_nothing_delays_its_site_only_briefly() {
+    for (liar, limited) in (1..5).flat_map(|liar| [(liar, 1..5), (liar, 0..0)]) {
+        let mut network = start_fetches(&[0, 1, 1, 1, 1], 1, limited.clone(), 1..5);
+        network.nodes[liar].false_granted_rate = Some(0);
+        let seconds = finish_fetches(&mut network, 1..5);
+        let ratio = if limited.is_empty() { 0.0 } else { compute_peak_ratio(&network, 1..5, DOWN) };
+        assert!(ratio < 1.1 && seconds < IDEAL_SECONDS + 15.0, "node {liar}: ratio={ratio}, seconds={seconds}");
+    }
+}
+
+#[test]
+fn only_the_allocator_can_lift_the_limit_of_its_site() {
+    let exceeds_limit = |liar: &usize| {
+        let mut network = start_fetches(&[0, 1, 1, 1, 1], 1, 1..5, 1..5);
+        network.nodes[*liar].false_granted_rate = Some(10 * LIMIT);
+        finish_fetches(&mut network, 1..5);
+        compute_peak_ratio(&network, 1..5, DOWN) > 1.1
+    };
+    assert_eq!((1..5).filter(exceeds_limit).count(), 1);
+}
+
 /// Devices of an earlier release ignore the reports, as these frozen ones do.
 #[test]
 fn device_whose_site_does_not_answer_applies_the_limit_itself() {

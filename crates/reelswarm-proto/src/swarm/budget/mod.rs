@@ -12,6 +12,7 @@ mod path_delay;
 mod reporter;
 mod spare_rate;
 mod uplink_pace;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -67,6 +68,8 @@ struct Flow {
     rate: RateMeter,
     start_time: Duration,
     request_time: Duration,
+    /// The latest rate from the allocator. `None` is unlimited.
+    granted_rate: Option<f64>,
     has_limited_grant: bool,
 }
 
@@ -99,6 +102,7 @@ impl Budgets {
             rate: RateMeter::default(),
             start_time: now,
             request_time: now,
+            granted_rate: self.limits.site.map(|_| 0.0),
             has_limited_grant: false,
         });
         flow.request_time = now;

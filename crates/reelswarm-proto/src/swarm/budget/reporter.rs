@@ -7,7 +7,8 @@ use rand::RngExt;
 use reelswarm_crypto::DeviceId;
 
 use super::message::{LinkGrant, LinkReport, MAX_FLOW_COUNT};
-use super::{FlowKey, GRANT_LIFETIME, REPORT_INTERVAL, describe_flows};
+use super::witnesses::Witnesses;
+use super::{Budgets, FlowKey, GRANT_LIFETIME, REPORT_INTERVAL, describe_flows};
 use crate::swarm::link_scheduler::Direction;
 use crate::swarm::rendezvous::Rendezvous;
 use crate::swarm::{Context, SwarmId, SwarmMessage, TICK_INTERVAL, TrafficClass};
@@ -24,6 +25,7 @@ const MAX_PIECE_INTERVAL_SECONDS: f64 = 8.0;
 pub struct Reporter {
     /// It outlasts the flows, so that the next ones do not wait for the same silent candidates.
     rendezvous: Option<Rendezvous>,
+    witnesses: Witnesses,
     site_size: usize,
     next_ranking_time: Duration,
     next_report_time: Duration,
@@ -42,6 +44,7 @@ impl Reporter {
 
     pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {
         self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.handle_disconnect(peer, now));
+        self.witnesses.handle_disconnect(peer, now);
     }
 
     fn lacks_allocator(&self, now: Duration) -> bool {
@@ -51,20 +54,27 @@ impl Reporter {
     fn list_recipients(&mut self, context: &Context<'_>) -> Vec<DeviceId> {
         let (now, own_id) = (context.now, context.own_id);
         if now >= self.next_ranking_time {
-            let site_devices = context.list_site_devices(own_id);
+            let mut site_devices = context.list_site_devices(own_id);
             (self.site_size, self.next_ranking_time) = (site_devices.len(), now + RANKING_INTERVAL);
-            let newer = Rendezvous::new(ALLOCATOR_KEY, site_devices, context.directory);
+            let newer = Rendezvous::new(ALLOCATOR_KEY, site_devices.clone(), context.directory);
             match &mut self.rendezvous {
                 Some(rendezvous) => rendezvous.update_candidates(newer),
                 None => self.rendezvous = Some(newer),
             }
+            let allocator = self.rendezvous.as_ref().and_then(|rendezvous| rendezvous.recipients().last());
+            site_devices.retain(|device| Some(device) != allocator);
+            self.witnesses.update_candidates(site_devices, context);
         }
         let recipients = self.rendezvous.iter_mut().flat_map(|rendezvous| rendezvous.poll_recipients(true, now));
         let mut devices = Vec::from_iter(recipients.copied());
-        self.unanswered_time.get_or_insert(now);
-        if self.lacks_allocator(now) && !devices.contains(&own_id) {
-            devices.push(own_id);
+        // Witnesses matter only beside an allocator that answers.
+        if self.unanswered_time.is_none() && now < self.grant_expiry_time {
+            devices.extend(self.witnesses.poll_recipients(now));
         }
+        self.unanswered_time.get_or_insert(now);
+        devices.extend(self.lacks_allocator(now).then_some(own_id));
+        devices.sort_unstable();
+        devices.dedup();
         devices
     }
 }
@@ -74,7 +84,8 @@ pub fn send_reports(context: &mut Context<'_>) {
     let (has_limit, mut is_due) = (budgets.limits.site.is_some(), false);
     for (_, flow) in budgets.flows.iter_mut().filter(|(key, _)| !key.is_same_site) {
         if now >= budgets.reporter.grant_expiry_time {
-            flow.site_pacer.set_rate(has_limit.then_some(0.0), now);
+            flow.granted_rate = has_limit.then_some(0.0);
+            flow.site_pacer.set_rate(flow.granted_rate, now);
         }
         // Without a limit, a short transfer is not worth a dial. With one, a new flow waits for the answer.
         let is_reported = has_limit || now >= flow.start_time + REPORT_INTERVAL;
@@ -109,7 +120,7 @@ pub fn handle_grants(device: DeviceId, grants: [LinkGrant; 2], context: &mut Con
     if budgets.reporter.rendezvous.as_mut().is_some_and(|rendezvous| rendezvous.handle_answer(device)) {
         budgets.reporter.unanswered_time = None;
     } else if device != context.own_id || !budgets.reporter.lacks_allocator(now) {
-        return;
+        return budgets.reporter.witnesses.handle_grants(device, grants, now);
     }
     budgets.reporter.grant_expiry_time = now + GRANT_LIFETIME;
     for (direction, grant) in [Direction::Up, Direction::Down].into_iter().zip(grants) {
@@ -119,11 +130,27 @@ pub fn handle_grants(device: DeviceId, grants: [LinkGrant; 2], context: &mut Con
             };
             let piece_bytes = context.downlink.get_payload_bytes(swarm_id);
             let min_rate = if budgets.limits.site.is_some() { 0.0 } else { piece_bytes / MAX_PIECE_INTERVAL_SECONDS };
-            flow.site_pacer.set_rate(rate.map(|rate| min_rate.max(rate as f64)), now);
+            flow.granted_rate = rate.map(|rate| min_rate.max(rate as f64));
+            flow.site_pacer.set_rate(flow.granted_rate, now);
             // Flows that start together must not all borrow their first piece at once.
             if rate.is_some() && !std::mem::replace(&mut flow.has_limited_grant, true) {
                 flow.site_pacer.charge_bytes(context.rng.random::<f64>() * piece_bytes, now);
             }
+        }
+    }
+    apply_disputed_rates(budgets, now);
+}
+
+/// A flow that the allocator has left out of its grant keeps its earlier rate, which may be disputed too.
+fn apply_disputed_rates(budgets: &mut Budgets, now: Duration) {
+    let witnesses = &mut budgets.reporter.witnesses;
+    let flows = budgets.flows.iter_mut().filter(|(key, _)| !key.is_same_site);
+    let disputes = Vec::from_iter(flows.filter_map(|(key, flow)| {
+        Some((witnesses.find_disputed_rate(key.direction, key.swarm_id, flow.granted_rate?, now)?, flow))
+    }));
+    if witnesses.record_grant(!disputes.is_empty(), now) {
+        for (rate, flow) in disputes {
+            flow.site_pacer.set_rate(rate.is_finite().then_some(rate), now);
         }
     }
 }
