@@ -89,6 +89,8 @@ pub struct Peer {
     pub latency: Option<SenderLatency>,
     /// Whether it delivers its pieces about as fast as it gets them.
     pub is_prompt: bool,
+    /// Whether it has had seconds of pieces that this device lacks, at the latest sample or during the present undersupply.
+    pub has_backlog: bool,
     /// The stripes that this device accepts from it as a deputy.
     pub backlog_stripes: Stripes,
     pub received_offers: VecDeque<Option<u32>>,
@@ -142,6 +144,7 @@ impl Peer {
             path: PathMeter::default(),
             latency: None,
             is_prompt: false,
+            has_backlog: false,
             backlog_stripes: Stripes::NONE,
             received_offers: VecDeque::new(),
             claims: VecDeque::new(),

@@ -136,7 +136,7 @@ impl Exchange {
             let is_substitute = peer.sent_interest.stripes.contains_stripes(sender.sent_interest.stripes);
             (is_import || is_spare_holder || is_inside || ((is_costly || is_quicker) && is_substitute))
                 && !self.is_mesh_stalled
-                && (!self.supply.is_insufficient || peer.is_prompt)
+                && !(self.supply.has_slow_holder && peer.has_backlog)
                 && peer.is_reliable_neighbour(now)
         })
     }
