@@ -10,9 +10,13 @@ fn create_link(mbit_s: f64) -> LinkRates {
 
 /// Node 0 shares a file of 2,000 pieces, and all others fetch it.
 fn simulate_site(site: Site, timeout_s: f64) -> ShareReport {
+    simulate_seed(site, 1, timeout_s)
+}
+
+fn simulate_seed(site: Site, seed: u64, timeout_s: f64) -> ShareReport {
     let arrivals_s = (1..site.node_links.len()).map(|node| (node, 0.0)).collect();
     let shares = vec![Share { size_bytes: 32_000_000, arrivals_s, ..Share::default() }];
-    simulate_plan(&Plan { seed: 1, timeout_s, sites: vec![site], shares, ..Plan::default() }).unwrap().shares.remove(0)
+    simulate_plan(&Plan { seed, timeout_s, sites: vec![site], shares, ..Plan::default() }).unwrap().shares.remove(0)
 }
 
 #[test]
@@ -54,4 +58,15 @@ fn devices_behind_firewalls_supply_the_others() {
         counts.map(|(_, _, count)| count).sum()
     };
     assert!(count_pieces(true) > 3 * count_pieces(false), "{} and {}", count_pieces(true), count_pieces(false));
+}
+
+#[test]
+fn members_of_a_shared_medium_upload_little() {
+    let cell =
+        Switch { uplink: create_link(9.0), nodes: vec![11, 12, 13], is_shared_medium: true, ..Switch::default() };
+    let site = Site { node_links: vec![create_link(6.0); 14], switches: vec![cell], ..Site::default() };
+    let report = simulate_seed(site, 3, 400.0);
+    assert!(report.fetches.values().all(|fetch| fetch.completion_s.is_some()));
+    let upload_count: u32 = (11..14).map(|node| report.fetches[&node].uploaded_count).sum();
+    assert!(2 * upload_count < report.piece_count, "upload_count={upload_count}");
 }
