@@ -20,6 +20,7 @@ use super::cost::{LinkRank, TransferCost};
 /// The pins of a file, where there is room, unless storage devices of two members have it. The death of a laptop is
 /// noticed only after days, and it may be asleep when the other holder dies.
 const SPARE_COPY_COUNT: usize = 3;
+const SITE_PIN_RELEASE_LEVEL: u32 = 2;
 
 /// What the log says about a device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +32,8 @@ pub(super) struct Location {
     site_index: Option<usize>,
     is_storage: bool,
     accepts_connections: bool,
+    /// Its release adds no second site to storage devices that are all in one.
+    is_outdated: bool,
 }
 
 /// What a device adds to a set of other holders. Higher is better.
@@ -159,6 +162,8 @@ impl PlacementPlanner {
                 machine_id: log.get_machine_id(device_id),
                 member_id: log.get_member_id(device_id),
                 site_index: info.map(|info| *site_indices.entry(info.site.as_str()).or_insert(site_count)),
+                is_outdated: log.get_machine_id(device_id).is_some()
+                    && log.get_release_level(device_id) < SITE_PIN_RELEASE_LEVEL,
                 is_storage: info.is_some_and(|info| info.is_storage),
                 accepts_connections: info
                     .is_some_and(|info| !info.addresses.is_empty() && info.access != InboundAccess::Indirect),
@@ -201,6 +206,10 @@ impl PlacementPlanner {
 
     pub(super) fn accepts_connections(&self, device_id: DeviceId) -> bool {
         self.get_location(device_id).accepts_connections
+    }
+
+    pub(super) fn is_outdated(&self, device_id: DeviceId) -> bool {
+        self.get_location(device_id).is_outdated
     }
 
     pub(super) fn has_same_site(&self, first_id: DeviceId, second_id: DeviceId) -> bool {
@@ -414,6 +423,7 @@ mod tests {
                     site_index: Some(rng.random_range(0..3)),
                     is_storage: rng.random_bool(0.3),
                     accepts_connections: true,
+                    is_outdated: false,
                 };
                 (device_id, location)
             };

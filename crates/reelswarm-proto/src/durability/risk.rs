@@ -150,7 +150,8 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
     }
     // The sharer comes last, because it adds no pin while its share is pending.
     let get_precedence = |id| (!desired.contains(&id), id != file_id.device(), compute_affinity(file_id, id));
-    let has_predecessor = reachable_holders.iter().any(|&id| get_precedence(id) > get_precedence(device_id));
+    let mut predecessors = reachable_holders.iter().filter(|&&id| get_precedence(id) > get_precedence(device_id));
+    let has_predecessor = predecessors.clone().next().is_some();
     if facts.is_complete && !desired.contains(&device_id) {
         // The first mover adds every desired holder. Holders ping each other only while the file lacks a pin.
         return Some(Step { role: if lacks_pins && has_predecessor { Role::Backup } else { Role::Mover }, ..step });
@@ -161,7 +162,7 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
     }
     if !lacks_pins && facts.is_complete && planner.is_in_one_site(&holders) && desired.len() > holders.len() {
         let backup_step = Step { delay: facts.mover_timeout, role: Role::BackupMover, ..step };
-        return Some(if has_predecessor { backup_step } else { step });
+        return Some(if predecessors.any(|&id| !planner.is_outdated(id)) { backup_step } else { step });
     }
     if !lacks_pins || planner.device_count() <= holders.len() {
         return None;
