@@ -176,10 +176,8 @@ def compute_bounds(studio: Studio) -> list[dict[int, float]]:
 
 
 def compute_saved_bound_s(studio: Studio, routes: Routes, share: PlannedShare) -> float:
-    """Returns the time of one upload on idle links to the best replica: one of another site, if there is any."""
-    labels = [studio.site_labels.get(node, site) for node, site in enumerate(studio.list_node_sites())]
-    others = [node for node in range(len(labels)) if node != share.sharer]
-    candidates = [node for node in others if labels[node] != labels[share.sharer]] or others
+    """Returns the time of one upload on idle links to the best replica, in any site."""
+    candidates = [node for node in range(len(studio.list_node_sites())) if node != share.sharer]
     paths = list_limited_hops(studio, routes, PlannedShare(share.sharer, 0, 0, dict.fromkeys(candidates, 0))).values()
     mbit_s = max(min((hop.mbit_s for hop in hops), default=math.inf) for hops in paths)
     return compute_transfer_s(share.size_bytes, mbit_s, studio.goodput_ratio)

@@ -2,7 +2,7 @@
 
 Each site has one storage device. `link_count` is the bytes that had to move, over what one node link carries from the
 first transfer to the end. The end of a repair is when no file is at risk, and that of `add` when the new device has 90%
-of its share. `settled_node_copies` also counts the transfers until only storage devices have pins.
+of its share.
 """
 
 import argparse
@@ -88,10 +88,11 @@ def measure_change(arguments: argparse.Namespace, testbed: Testbed) -> Result:
         "node_copies": node_bytes / expected_bytes,
         "wan_copies": wan_bytes / expected_bytes,
     }
-    with network.raise_rate_limits():
-        group.wait_until_settled()
-        time.sleep(2 * ANNOUNCEMENT_DELAY_S)
-    result["settled_node_copies"] = sum_sent_bytes(before, network.read_traffic())[0] / expected_bytes
+    if arguments.settle:
+        with network.raise_rate_limits():
+            group.wait_until_settled()
+            time.sleep(2 * ANNOUNCEMENT_DELAY_S)
+        result["settled_node_copies"] = sum_sent_bytes(before, network.read_traffic())[0] / expected_bytes
     return result | {"pinned_mb": [group.sum_pinned_bytes([host]) // 10**6 for host in storage]}
 
 
@@ -102,6 +103,7 @@ def main() -> int:
     parser.add_argument("--file-count", type=parse_count, default=96)
     parser.add_argument("--wan-mbit-s", type=float, default=0, help="default: unlimited")
     parser.add_argument("--keep-cache", action="store_true", help="the sharers keep their cached copies")
+    parser.add_argument("--settle", action="store_true", help="continue until only storage devices have pins")
     arguments = parser.parse_args()
     node_link = Link(arguments.node_mbit_s, arguments.node_mbit_s)
     wan_link = Link(arguments.wan_mbit_s, arguments.wan_mbit_s) if arguments.wan_mbit_s else UNLIMITED_LINK

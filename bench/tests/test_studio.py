@@ -106,7 +106,7 @@ def test_score_deducts_outages_and_omits_killed_and_unawaited_fetchers() -> None
     copies = dict.fromkeys(Routes(studio).list_hops(0, 4), 1.5)
     score = score_outcomes(studio, [ShareOutcome({1: 14, 4: 35}, 24, copies)])
     expected = (
-        "cut: standard[1,10s] 1.10/1.10/1.10 remote[1,20s] 1.50/1.50/1.50 saved 1.2 (sharer 1.5, site_down 1.5-1.5)"
+        "cut: standard[1,10s] 1.10/1.10/1.10 remote[1,20s] 1.50/1.50/1.50 saved 2.4 (sharer 1.5, site_down 1.5-1.5)"
     )
     assert (format_score(score), score["incomplete_count"]) == (expected, 0)
     assert score_outcomes(studio, [ShareOutcome({1: 14})])["incomplete_count"] == 1
