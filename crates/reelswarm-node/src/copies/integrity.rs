@@ -61,6 +61,12 @@ impl Copies {
         }
     }
 
+    /// Whether the copy still has the ctime of its verification, as far as that shows without opening it. Blocks.
+    pub(super) fn is_copy_unchanged(&self, file_id: FileId) -> bool {
+        let verified_time = self.state.verified_change_times.lock().get_time(file_id);
+        verified_time.is_some_and(|time| self.store().is_copy_unchanged(file_id, time.0))
+    }
+
     /// Keeps an earlier value, because only the seal or fetch that created a copy has hashed all of its pieces.
     pub(crate) async fn record_first_commit(&self, file_id: FileId) {
         if let Some(change_time) = self.read_change_time(file_id).await {

@@ -107,10 +107,7 @@ async fn report_returned_copies(copies: &Copies, previous_ids: &HashSet<FileId>)
 async fn list_absent_copies(copies: &Copies) -> Vec<(FileId, bool)> {
     let (file_ids, copies) = (list_complete_copies(copies), copies.clone());
     let inspect_copy = move |file_id| {
-        let (store, verified_time) = (copies.store(), copies.state.verified_change_times.lock().get_time(file_id));
-        if verified_time.is_some_and(|time| store.is_copy_unchanged(file_id, time.0)) {
-            return None;
-        }
+        let store = (!copies.is_copy_unchanged(file_id)).then(|| copies.store())?;
         match store.get_copy_summary(file_id) {
             Ok(Some(summary)) if summary.is_committed => None,
             result => Some((file_id, result.is_err() && !store.is_deleted())),

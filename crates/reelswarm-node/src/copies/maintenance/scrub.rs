@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{FREE_SPACE_INTERVAL, list_complete_copies, report_unexpected_damage};
+use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::copies::Copies;
 use crate::copies::integrity::{CopyCondition, VerificationPurpose, verify_copy};
@@ -87,7 +88,10 @@ async fn verify_changed_copies(copies: &Copies) {
     // A copy without a recorded ctime was completed just before, or during, the backup.
     let has_record = |file_id| copies.state.verified_change_times.lock().get_time(file_id).is_some();
     local_copies.sort_by_cached_key(|copy| (!copy.is_pinned, has_record(copy.file_id)));
-    for file_id in local_copies.into_iter().filter(|copy| copy.is_complete).map(|copy| copy.file_id) {
+    let (owner, complete_copies) = (copies.clone(), local_copies.into_iter().filter(|copy| copy.is_complete));
+    let changed_ids =
+        complete_copies.map(|copy| copy.file_id).filter(move |&file_id| !owner.is_copy_unchanged(file_id));
+    for file_id in run_blocking(move || Ok::<_, NodeError>(Vec::from_iter(changed_ids))).await.unwrap_or_default() {
         verify_changed_copy(copies, file_id).await;
     }
 }
