@@ -20,6 +20,7 @@ from faulttest.workload import REQUEST_TIMEOUT_S, draw_file_size
 PROJECTS = ["alpha", "beta", "gamma"]
 MEAN_SHARE_INTERVAL_S = 4
 MEAN_ROSTER_INTERVAL_S = 5
+MEAN_REQUEST_INTERVAL_S = 15
 PRIVATE_NAME_PATTERN = re.compile(rb"private-\d+\.(?:mov|card)")
 
 
@@ -43,6 +44,7 @@ class ProjectDriver(RandomDriver):
             load.start_task(
                 partial(self._share_files, node, random.Random(f"{seed}/projects/{node.index}"), load.stop_event)
             )
+        load.start_task(partial(self._request_histories, random.Random(f"{seed}/requests"), load.stop_event))
         for node in self._group.machines[:PERMANENT_NODE_COUNT]:
             load.start_task(
                 partial(self._change_rosters, node, random.Random(f"{seed}/rosters/{node.index}"), load.stop_event)
@@ -66,6 +68,16 @@ class ProjectDriver(RandomDriver):
         while not stop_event.wait(rng.expovariate(1 / MEAN_ROSTER_INTERVAL_S)):
             action, member = rng.choice(["add", "remove"]), rng.choice(self._list_other_members())
             admin.run_command("project", action, rng.choice(PROJECTS), member, kill_after_s=REQUEST_TIMEOUT_S)
+
+    def _request_histories(self, rng: random.Random, stop_event: threading.Event) -> None:
+        """A random sharer accepts its requests, and the others leave theirs open."""
+        while not stop_event.wait(rng.expovariate(1 / MEAN_REQUEST_INTERVAL_S)):
+            addition = ["add", rng.choice(PROJECTS), rng.choice(self._list_other_members()), "--request-history"]
+            self._group.admin.run_command("project", *addition, kill_after_s=REQUEST_TIMEOUT_S)
+            if (node := rng.choice(self._group.machines)).device:
+                for request in node.run_command("requests", kill_after_s=REQUEST_TIMEOUT_S).reply.get("requests", []):
+                    arguments = ["requests", "accept", request["request_id"]]
+                    node.run_command(*arguments, kill_after_s=REQUEST_TIMEOUT_S, file_ids=request["file_ids"])
 
 
 def audit_names(group: Group, node: Node) -> None:

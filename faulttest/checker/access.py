@@ -49,7 +49,7 @@ def check_enrollments(model: Model) -> Iterator[Violation]:
 
 
 def check_late_joiners(model: Model) -> Iterator[Violation]:
-    reshares = _index_reshares(model)
+    reshares = model.index_reshares()
     for call in model.decryptions:
         if call.is_success and (share := model.shares.get(call.operand)):
             invitation_time = model.get_request_time("invite", call.member)
@@ -84,7 +84,7 @@ def check_removed_members(model: Model) -> Iterator[Violation]:
 
 def check_refusals(model: Model) -> Iterator[Violation]:
     """A fetch of a saved file may time out, but must not claim that the file or the member's key does not exist."""
-    reshares = _index_reshares(model)
+    reshares = model.index_reshares()
     for call in model.calls["fetch"]:
         share = model.shares.get(call.operand)
         if call.exit_code not in (ExitCode.UNKNOWN_FILE, ExitCode.NOT_PERMITTED) or not share:
@@ -133,10 +133,3 @@ def _may_seed(model: Model, device: str, file_id: str, requests: list[Call], int
     latest_time = max(seed_times + [fault.end for fault in faults if fault.start < interval.end])
     unseeds = [call for call in requests if call.command == "unseed" and call.is_success]
     return not any(latest_time < call.start and call.end < interval.start for call in unseeds)
-
-
-def _index_reshares(model: Model) -> dict[str, list[Call]]:
-    reshares = defaultdict(list)
-    for call in model.calls["reshare"]:
-        reshares[call.operand].append(call)
-    return reshares

@@ -280,6 +280,16 @@ class Model:
         """The daemon may execute a request after its client was killed."""
         return self.get_propagation_time(call.end) if call.exit_code is None else call.end
 
+    def index_reshares(self) -> dict[str, list[Call]]:
+        """Returns the reshares of each file. The acceptance of a request reshares the files that it has listed."""
+        reshares = defaultdict(list)
+        for call in self.calls["reshare"]:
+            reshares[call.operand].append(call)
+        for call in self.calls["requests"]:
+            for file_id in call.context.get("file_ids", []):
+                reshares[file_id].append(call)
+        return reshares
+
     def get_request_time(self, command: str, operand: str) -> float:
         return next((call.start for call in self.calls[command] if call.operand == operand), math.inf)
 

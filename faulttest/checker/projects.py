@@ -1,6 +1,5 @@
 """Only the members of a project get the keys and the names of its files."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 
 from faulttest.checker.model import Model, Violation
@@ -61,6 +60,7 @@ def count_project_events(model: Model) -> dict[str, int]:
     return {
         "share_count": len(file_ids),
         "roster_change_count": sum(call.is_success for call in model.calls["project"]),
+        "accepted_request_count": sum(call.is_success and call.operand == "accept" for call in model.calls["requests"]),
         "fetch_count": sum(call.is_success for call in fetches),
         "outsider_fetch_count": sum(not entitlements.may_read(call.member, call.operand, call) for call in fetches),
         "stored_name_count": sum(len(audit.details["names"]) for audit in model.events["name_audit"]),
@@ -69,9 +69,7 @@ def count_project_events(model: Model) -> dict[str, int]:
 
 class _Entitlements:
     def __init__(self, model: Model) -> None:
-        self._model, self._reshares = model, defaultdict(list)
-        for call in model.calls["reshare"]:
-            self._reshares[call.operand].append(call)
+        self._model, self._reshares = model, model.index_reshares()
 
     def may_read(self, member: str, file_id: str, use: Call | Event) -> bool:
         """Returns whether `member` may have been on the sharer's roster at a wrap of the key before `use` ended."""
