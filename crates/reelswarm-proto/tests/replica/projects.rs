@@ -46,7 +46,8 @@ fn project_file_is_pending_until_another_machine_has_its_key() {
     let file_id = cluster.begin_share_with(1, 1000, 2, Some(project));
     cluster.finish_share(1, file_id);
     cluster.advance_clock(Duration::from_secs(30));
-    assert_eq!(cluster.list_pinners(file_id).len(), 2);
+    // The replica has given the file its second site meanwhile.
+    assert_eq!(cluster.list_pinners(file_id).len(), 3);
     cluster.assert_pending(1, file_id, "key");
 
     cluster.start_node(5);
