@@ -20,6 +20,5 @@ A request that is derived from the log would return when a member leaves and is 
 ## What remains
 
 - A sharer cannot decline. Its warning stays until the files are reshared or retracted, or the member leaves the project.
-- A roster change can still arrive between the comparison of the ID and the signature, or between the batches of a large reshare.
 - The files of a removed member stay in `project status`, since nobody can accept for it.
 - The fault test accepts requests for a history, and closes no project.

@@ -26,6 +26,8 @@ pub struct ProjectRequest {
     pub file_ids: Vec<FileId>,
     /// Everyone to whom a reshare would give a key, also those for whom no admin has asked.
     pub recipient_ids: BTreeSet<MemberId>,
+    /// The project's current members, of which `recipient_ids` lack a key.
+    pub member_ids: BTreeSet<MemberId>,
 }
 
 impl Log {
@@ -55,7 +57,8 @@ impl Log {
                 });
                 if !file_ids.is_empty() {
                     let kind = if project.is_closed { RequestKind::Retract } else { RequestKind::Reshare };
-                    requests.push(ProjectRequest { kind, project_id, sharer_id, file_ids, recipient_ids });
+                    let member_ids = member_ids.clone();
+                    requests.push(ProjectRequest { kind, project_id, sharer_id, file_ids, recipient_ids, member_ids });
                 }
             }
         }

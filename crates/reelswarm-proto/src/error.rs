@@ -22,6 +22,10 @@ pub enum ReplicaError {
     )]
     OutsideProject { file_id: FileId, project: String },
     #[error(
+        "the project has gained a member, so the remaining files were not reshared; run `reelswarm requests` again"
+    )]
+    UnreviewedMember,
+    #[error(
         "a copy of {} exceeds the quota of {} by {}, even without \
          the cached copies; raise the quota or unseed pinned files",
         format_size(*size_bytes),

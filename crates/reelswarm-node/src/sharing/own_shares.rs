@@ -1,6 +1,6 @@
 //! Begins, ends and reports the shares of this device.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::Digest;
 use reelswarm_crypto::FileId;
@@ -8,7 +8,7 @@ use reelswarm_crypto::FileKey;
 use reelswarm_crypto::SealedDigest;
 use reelswarm_crypto::ShareKind;
 use reelswarm_log::FileState;
-use reelswarm_log::{Audience, FileDescription, Recipient};
+use reelswarm_log::{Audience, FileDescription, MemberId, Recipient};
 use reelswarm_proto::replica::{self, Command, CommandOutput};
 
 use super::{ShareState, ShareStatus, Shares, UnreachableHolder};
@@ -156,10 +156,15 @@ impl Shares {
         self.replica.run_command(Command::RetractAll(file_ids.to_vec())).await.map(drop)
     }
 
-    /// After a failure, some of the files may be reshared.
-    pub async fn reshare_files(&self, mut file_ids: &[FileId]) -> Result<(), NodeError> {
+    /// After a failure, some of the files may be reshared. With `reviewed_ids`, no other member gets a key.
+    pub async fn reshare_files(
+        &self,
+        mut file_ids: &[FileId],
+        reviewed_ids: Option<BTreeSet<MemberId>>,
+    ) -> Result<(), NodeError> {
         while !file_ids.is_empty() {
-            match self.replica.run_command(Command::ReshareBatch(file_ids.to_vec())).await? {
+            let command = Command::ReshareBatch { file_ids: file_ids.to_vec(), reviewed_ids: reviewed_ids.clone() };
+            match self.replica.run_command(command).await? {
                 CommandOutput::ResharedCount(file_count) => file_ids = &file_ids[file_count..],
                 output => unreachable!("ReshareBatch returned {output:?}"),
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
 use reelswarm_log::{
-    Audience, DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, Recipient,
+    Audience, DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, MemberId, Recipient,
     RemovalTarget, Role, TokenId, UnconfirmedEffect, VerifiedEntry,
 };
 
@@ -56,7 +56,11 @@ pub enum Command {
     RetractAll(Vec<FileId>),
     Reshare(FileId),
     /// Reshares as many of the first files as suit one write, and returns [`CommandOutput::ResharedCount`].
-    ReshareBatch(Vec<FileId>),
+    ReshareBatch {
+        file_ids: Vec<FileId>,
+        /// The members that the user has reviewed. The command fails if the files' common audience has any other.
+        reviewed_ids: Option<BTreeSet<MemberId>>,
+    },
     /// Names recipients of a file, and gives them no key.
     Send {
         file_id: FileId,

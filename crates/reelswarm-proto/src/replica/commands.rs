@@ -104,7 +104,14 @@ impl Replica {
             Command::Retract(file_id) => self.retract_files(&[file_id])?,
             Command::RetractAll(file_ids) => self.retract_files(&file_ids)?,
             Command::Reshare(file_id) => author.grant_file(file_id, &mut self.rng)?,
-            Command::ReshareBatch(file_ids) => return self.reshare_files(&file_ids),
+            Command::ReshareBatch { file_ids, reviewed_ids } => {
+                if let Some((&file_id, reviewed_ids)) = file_ids.first().zip(reviewed_ids)
+                    && !log.list_audience_members(log.get_file_audience(file_id)).is_subset(&reviewed_ids)
+                {
+                    return Err(ReplicaError::UnreviewedMember);
+                }
+                return self.reshare_files(&file_ids);
+            }
             Command::Send { file_id, recipients, sent_at_unix_seconds } => {
                 author.send_file(file_id, &recipients, sent_at_unix_seconds)?
             }

@@ -31,7 +31,7 @@ pub async fn reshare_files(
 ) -> Result<Change<SelectedFiles>, NodeError> {
     let selection = select_files(services, &request.0, Replica::check_reshare).await?;
     if !request.0.is_dry_run {
-        services.shares.reshare_files(&selection.file_ids).await?;
+        services.shares.reshare_files(&selection.file_ids, None).await?;
     }
     Ok(services.report_change(selection).await)
 }

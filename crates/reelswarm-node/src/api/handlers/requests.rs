@@ -24,15 +24,16 @@ pub async fn accept_request(
     services: &Services,
     acceptance: AcceptRequest,
 ) -> Result<Change<RequestSummary>, NodeError> {
-    let requests = list_requests(services, ListRequests {}).await?.requests;
-    let candidates = requests.iter().map(|request| (request.request_id, None));
+    let requests = list_own_requests(services);
+    let candidates = requests.iter().map(|request| (compute_request_id(request), None));
     let request_id = select_candidate(candidates, acceptance.request.trim(), &REQUESTS).map_err(|mut error| {
         error.message += ". A request gets another ID when its files or recipients change";
         error
     })?;
-    let request = requests.into_iter().find(|request| request.request_id == request_id).expect("it was a candidate");
+    let request = requests.into_iter().find(|it| compute_request_id(it) == request_id).expect("it was a candidate");
+    let (reviewed_ids, request) = (request.member_ids.clone(), describe_request(services, request));
     match request.kind {
-        RequestKind::Reshare => services.shares.reshare_files(&request.file_ids).await?,
+        RequestKind::Reshare => services.shares.reshare_files(&request.file_ids, Some(reviewed_ids)).await?,
         RequestKind::Retract => services.shares.retract_files(&request.file_ids).await?,
     }
     Ok(services.report_change(request).await)
@@ -69,17 +70,22 @@ fn list_own_requests(services: &Services) -> Vec<ProjectRequest> {
     })
 }
 
+/// The ID covers all that the user reviews, so an acceptance applies to nothing else.
+fn compute_request_id(ProjectRequest { kind, project_id, file_ids, recipient_ids, .. }: &ProjectRequest) -> Digest {
+    let content = postcard::to_stdvec(&(kind, project_id, file_ids, recipient_ids)).expect("postcard encodes IDs");
+    Digest::from_bytes(blake3::derive_key("reelswarm v1 project request", &content))
+}
+
 fn describe_request(services: &Services, request: ProjectRequest) -> RequestSummary {
-    let ProjectRequest { kind, project_id, sharer_id, file_ids, recipient_ids } = request;
+    let request_id = compute_request_id(&request);
+    let ProjectRequest { kind, project_id, sharer_id, file_ids, recipient_ids, .. } = request;
     let names = file_ids.iter().map(|&file_id| services.catalog.get_file_name(file_id).unwrap_or_default()).collect();
-    // The ID covers all that the user reviews, so an acceptance applies to nothing else.
-    let content = postcard::to_stdvec(&(kind, project_id, &file_ids, &recipient_ids)).expect("postcard encodes IDs");
     services.replica.read_log(|log| {
         let get_name = |member_id: MemberId| log.get_member_name(member_id).unwrap_or_default().to_owned();
         let mut recipients = Vec::from_iter(recipient_ids.into_iter().map(get_name));
         recipients.sort();
         RequestSummary {
-            request_id: Digest::from_bytes(blake3::derive_key("reelswarm v1 project request", &content)),
+            request_id,
             kind,
             project: log.get_projects().get_project(project_id).map(|project| project.name.clone()).unwrap_or_default(),
             project_id,
