@@ -41,7 +41,8 @@ that took over 1 s. A request leaves the window after twice the usual answer tim
 | `delivery` on the sharer; with 30% asleep | 0.08 to 0.09; 1.18 |
 | The first `delivery` on the admin | 0.36 to 0.38 |
 
-The median device sent 0.44 kB/s before the queries and crowds, and 0.49 to 0.62 kB/s 14 s after them. `bench.idle` had 0.49 to 0.76 before this change. Idle processor time was 0.26% before the crowds and 0.73% after them; we did not find out why.
+The median device sent 0.44 kB/s before the queries and crowds, and 0.49 to 0.62 kB/s 14 s after them. `bench.idle` had 0.49 to 0.76 before this change. Idle processor time was 0.26% before the crowds and 0.73% after them.
+That rise ends by itself. In 10 debug daemons, measured in windows of 10 s on a busy host, it was 0.7 to 0.9% before a crowd, 1.1 to 1.7% about 20 s after it, and 0.5 to 1.3% from 30 s to 140 s after it. We did not identify the work.
 
 Equal times at both rates suggested that the asking device's processor was the limit, at 1.2 ms a handshake. That would be 2.3 s for 1,000 devices with sleepers, so each request is now a task of its own. Its gain is not measured on an idle host, and the figures above predate it.
 

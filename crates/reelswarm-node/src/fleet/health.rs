@@ -11,7 +11,9 @@ use reelswarm_proto::version::{Appended, STABLE_WIRE_VERSION, WIRE_VERSION};
 use reelswarm_store::{PieceStore, StoreError};
 
 use super::Fleet;
+use crate::blocking::run_blocking;
 use crate::copies::Copies;
+use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::replica::{NodeState, get_node_state};
 use crate::rpc::{Backlog, DeviceReport, HealthReport, QueryHealth, RpcClient, RpcError, StorageReport};
@@ -38,9 +40,15 @@ pub(super) async fn report_health(fleet: &Fleet, requester: DeviceId) -> HealthR
         fleet.0.copies.inspect_store(inspect).await.unwrap_or_else(|error| (None, Some(error.message)));
     let storage = replica.read_replica(|replica| report_storage(replica, store_problem));
     let mut problems = Vec::from_iter(storage.problem.iter().map(|problem| format!("cannot store copies: {problem}")));
+    let is_data_volume_full = is_data_volume_full(&fleet.0.directory, free_bytes).await;
     let conditions = replica.read_replica(|replica| {
+        let is_storage = replica.log().get_device_info(replica.device_id()).is_some_and(|info| info.is_storage);
+        let is_volume_full = free_bytes.is_some_and(|bytes| bytes < MIN_FREE_BYTES);
+        let lacks_room = is_storage && !storage.is_draining && storage.available_bytes < MIN_FREE_BYTES;
         [
-            (free_bytes.is_some_and(|bytes| bytes < MIN_FREE_BYTES), "less than 1 GB is free"),
+            (is_volume_full, "less than 1 GB is free"),
+            (is_data_volume_full, "less than 1 GB is free for its data directory"),
+            (lacks_room && !is_volume_full, "has room for less than 1 GB of further copies"),
             (get_node_state(replica) == NodeState::Isolated, "too few devices answer it, so its index may be stale"),
             (replica.log().is_restricted(replica.device_id()), "gets no new keys until an admin decides"),
         ]
@@ -51,6 +59,14 @@ pub(super) async fn report_health(fleet: &Fleet, requester: DeviceId) -> HealthR
     let device = DeviceReport { version: env!("CARGO_PKG_VERSION").to_owned(), free_bytes, problems };
     let storage = replica.is_admin(requester).then_some(storage);
     HealthReport { wire_version: WIRE_VERSION, storage, device: Appended(Some(device)) }
+}
+
+/// Whether the volume of `directory` is full although that of the store, with `store_free_bytes`, is not.
+pub(crate) async fn is_data_volume_full(directory: &DataDirectory, store_free_bytes: Option<u64>) -> bool {
+    let path = directory.path().to_owned();
+    let read_size = move || reelswarm_sys::read_volume_size(&path).map_err(NodeError::other);
+    store_free_bytes >= Some(MIN_FREE_BYTES)
+        && run_blocking(read_size).await.is_ok_and(|(_, free_bytes)| free_bytes < MIN_FREE_BYTES)
 }
 
 /// Returns the cause of `error` without its path.

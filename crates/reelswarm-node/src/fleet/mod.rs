@@ -27,7 +27,7 @@ use tokio::time::{Instant, timeout};
 pub use self::capacity::{Capacity, DeviceCapacity, LargestDevice, StoreState, Usage};
 pub(crate) use self::devices::FailingDevices;
 pub use self::devices::{DeviceHealth, DeviceState};
-pub(crate) use self::health::{ProblemSource, check_store};
+pub(crate) use self::health::{ProblemSource, check_store, is_data_volume_full};
 use self::last_contacts::LastContacts;
 use self::probes::{PROBE_LIFETIME, Probe, ProbeTable, probe_devices};
 pub use self::versions::OutdatedDevice;
@@ -69,6 +69,7 @@ struct Shared {
     replica: ReplicaHandle,
     rpc: RpcClient,
     copies: Copies,
+    directory: DataDirectory,
     inventories: Inventories,
     transport: Transport,
     probes: Mutex<ProbeTable>,
@@ -99,6 +100,7 @@ impl Fleet {
             replica,
             rpc,
             copies,
+            directory: directory.clone(),
             inventories,
             transport,
             probes,

@@ -24,7 +24,7 @@ use crate::config::{Config, PendingChanges};
 use crate::copies::Copies;
 use crate::data_directory::{DataDirectory, describe_damaged_records};
 use crate::error::NodeError;
-use crate::fleet::check_store;
+use crate::fleet::{check_store, is_data_volume_full};
 use crate::removal::list_unconfirmed_effects;
 use crate::replica::{NodeState, ReplicaHandle};
 use crate::rpc::{PathFault, RpcClient};
@@ -66,7 +66,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     }));
     checks.push(check_connectivity(&services.replica, &status.connectivity));
     checks.extend(site_checks.into_iter().flatten().chain(key_check).chain(check_pins(&services.shares)));
-    checks.extend(check_space(&services.copies, &status).await);
+    checks.extend(check_space(&services.copies, &services.data_directory, &status).await);
     checks.extend(list_fleet_checks(&fleet_status));
     checks.extend(check_failing_devices(&services.fleet.list_failing_devices()));
     checks
@@ -218,7 +218,7 @@ fn check_local_network_permission(site: &str, results: &[Result<(), PathFault>])
     results.iter().any(is_denied).then(|| Check::new("local network", Severity::Warning, message))
 }
 
-async fn check_space(copies: &Copies, status: &NodeStatus) -> Vec<Check> {
+async fn check_space(copies: &Copies, directory: &DataDirectory, status: &NodeStatus) -> Vec<Check> {
     let check_amount = |subject, free_bytes: u64, description: &str, correction: &str| {
         let summary = format!("{} {description}", ByteSize(free_bytes).display().si());
         if free_bytes < LOW_SPACE_BYTES {
@@ -227,7 +227,13 @@ async fn check_space(copies: &Copies, status: &NodeStatus) -> Vec<Check> {
         Check::new(subject, Severity::Ok, summary)
     };
     let store = copies.store().clone();
-    let disk_check = match check_store(copies).and_then(|()| run_blocking(move || store.get_free_bytes())).await {
+    let free_bytes = check_store(copies).and_then(|()| run_blocking(move || store.get_free_bytes())).await;
+    let directory_check = is_data_volume_full(directory, free_bytes.as_ref().ok().copied()).await.then(|| {
+        let message =
+            format!("less than 1 GB is free for the index and the jobs in {:?}; free space", directory.path());
+        Check::new("disk", Severity::Warning, message)
+    });
+    let disk_check = match free_bytes {
         Ok(bytes) => check_amount("disk", bytes, "free on the store's volume", "free space or set `store_directory`"),
         Err(error) => Check::new("disk", Severity::Error, error.message),
     };
@@ -235,7 +241,7 @@ async fn check_space(copies: &Copies, status: &NodeStatus) -> Vec<Check> {
         let unpinned_bytes = quota_bytes.saturating_sub(status.pinned_bytes);
         check_amount("quota", unpinned_bytes, "of the quota not taken by pinned copies", "raise `quota`")
     });
-    [disk_check].into_iter().chain(quota_check).collect()
+    [disk_check].into_iter().chain(directory_check).chain(quota_check).collect()
 }
 
 #[cfg(test)]
