@@ -75,6 +75,7 @@ def run_scenario(world):
     kill_until_joined(second)
     expect_joined(third)
     expect_reason(copy, "the token is for 3 machines")
+    world.expect(first.get("enrollment")["machines"] == [], "a machine without a slot is no longer listed")
     copy.stop()
     assert world.converge()
     world.expect(ana.get("status")["device_count"] == 5, "ben has three devices", ana.get("members"))

@@ -77,7 +77,12 @@ impl Admission {
 
     fn update_table<T>(&self, update: impl FnOnce(&mut WaitingTable) -> T) -> T {
         let mut table = self.state.waiting_machines.lock();
-        self.replica.read_log(|log| table.remove_obsolete(get_unix_seconds(), |id| log.get_device(id).is_some()));
+        self.replica.read_log(|log| {
+            table.remove_obsolete(get_unix_seconds(), |id| log.get_device(id).is_some());
+            if let Some(member_id) = log.get_member_id(self.replica.device_id()) {
+                table.remove_surplus(log.list_member_devices(member_id).len());
+            }
+        });
         update(&mut table)
     }
 

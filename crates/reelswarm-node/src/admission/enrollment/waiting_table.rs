@@ -60,6 +60,11 @@ impl WaitingTable {
         });
     }
 
+    /// Removes the requests that can no longer be approved, because the member has all the machines of their token.
+    pub(super) fn remove_surplus(&mut self, member_device_count: usize) {
+        self.requests.retain(|_, request| member_device_count < request.terms.device_count as usize);
+    }
+
     pub(super) fn list_machines(&mut self, is_shown: bool) -> Vec<WaitingMachine> {
         if is_shown {
             self.shown_ids = Some(self.requests.keys().copied().collect());
