@@ -2,7 +2,7 @@
 
 Steps:
 1. ben has three devices. One joins with `--device-name`, and two have the host name. The host name then changes.
-2. The admin removes a device by the shared name, and by the unique one.
+2. The admin removes a device by the shared name, and by the unique one in another case and spacing.
 
 Promises: O9. Expected: the shared name removes nothing, and a new host name renames no device.
 """
@@ -40,7 +40,7 @@ def run_scenario(world):
     result = ana.cli("remove", "--device", "edit-1")
     world.expect(result[0] == 1 and "2 devices match" in result[2], "an ambiguous name is refused", result)
     require(lib.wait(lambda: list_names(ana) == expected, 30), "the admin lacks the new name")
-    run_command(ana, "remove", "--device", "suite 4", "--force")
+    run_command(ana, "remove", "--device", "Suite  4", "--force")
     run_command(ana, "reject", "--device", "suite 4")
     run_command(ana, "unconfirmed", "--device", "suite 4", "--since", "2d")
     del expected[suite.device_id]

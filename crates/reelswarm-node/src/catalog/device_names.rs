@@ -1,4 +1,4 @@
-//! Names devices in replies and messages.
+//! Names devices in replies and messages, and resolves their names.
 
 use std::fmt;
 
@@ -7,7 +7,9 @@ use reelswarm_log::Log;
 use serde::Deserialize;
 use serde::Serialize;
 
-use crate::text::{abbreviate_id, join_names};
+use super::{CandidateKind, select_candidate};
+use crate::error::NodeError;
+use crate::text::{abbreviate_id, fold_member_name, join_names};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NamedDevice {
@@ -37,4 +39,16 @@ impl fmt::Display for NamedDevice {
 pub fn name_devices<'a>(devices: impl ExactSizeIterator<Item = &'a NamedDevice>) -> String {
     let device_count = devices.len();
     join_names(devices.map(NamedDevice::to_string), device_count)
+}
+
+/// Returns the one of `device_ids` with the ID prefix or the name `selector`. Names are compared like those of members.
+pub(crate) fn select_device(
+    log: &Log,
+    device_ids: impl IntoIterator<Item = DeviceId>,
+    selector: &str,
+    kind: &CandidateKind,
+) -> Result<DeviceId, NodeError> {
+    let folded_name = fold_member_name(selector);
+    let has_name = |id| log.get_device_name(id).is_some_and(|name| fold_member_name(name) == folded_name);
+    select_candidate(device_ids.into_iter().map(|id| (id, has_name(id).then_some(selector))), selector, kind)
 }

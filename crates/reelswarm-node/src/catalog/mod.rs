@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+pub(crate) use self::device_names::select_device;
 pub use self::device_names::{NamedDevice, name_devices};
 pub(crate) use self::error_text::explain_error;
 pub(crate) use self::file::{CatalogFile, find_file, find_file_name, list_file_ids, read_entry_file};

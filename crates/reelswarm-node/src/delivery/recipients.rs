@@ -8,7 +8,7 @@ use reelswarm_proto::replica::Command;
 use serde::{Deserialize, Serialize};
 
 use super::Deliveries;
-use crate::catalog::{CandidateKind, NamedDevice, name_devices, select_candidate};
+use crate::catalog::{CandidateKind, NamedDevice, name_devices, select_device};
 use crate::error::{ErrorKind, NodeError};
 use crate::text::abbreviate_id;
 use crate::wall_clock::get_unix_seconds;
@@ -54,10 +54,9 @@ impl Deliveries {
 
     fn resolve_recipient(&self, selector: &str) -> Result<Recipient, NodeError> {
         let catalog = &self.0.catalog;
-        match selector.split_once(':') {
+        match selector.split_once(':').map(|(kind, name)| (kind, name.trim_start())) {
             Some(("device", name)) => self.0.replica.read_log(|log| {
-                let candidates = log.iter_current_device_ids().map(|id| (id, log.get_device_name(id)));
-                select_candidate(candidates, name, &DEVICES).map(Recipient::Device)
+                select_device(log, log.iter_current_device_ids(), name, &DEVICES).map(Recipient::Device)
             }),
             Some(("site", name)) => Ok(Recipient::Site(name.to_owned())),
             Some(("project", name)) => catalog.resolve_project(name).map(Recipient::Project),

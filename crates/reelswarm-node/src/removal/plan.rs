@@ -13,7 +13,7 @@ use super::kept_changes::{ChangeSelector, KeptChange, list_expired_retractions, 
 use super::losses::{LostFile, list_lost_files};
 use super::unconfirmed::{EffectSummary, summarize_changes};
 use crate::admission::list_root_key_warnings;
-use crate::catalog::{CandidateKind, SharerCount, count_by_sharer, select_candidate, select_member};
+use crate::catalog::{CandidateKind, SharerCount, count_by_sharer, select_device, select_member};
 use crate::error::{ErrorKind, NodeError};
 use crate::replica::ReplicaHandle;
 use crate::text::abbreviate_id;
@@ -99,7 +99,7 @@ impl TargetSelector<'_> {
         let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
         let device_ids =
             device_ids.filter(|&id| is_candidate(id) && (member_id.is_none() || log.get_member_id(id) == member_id));
-        select_candidate(device_ids.map(|id| (id, log.get_device_name(id))), selector, kind).map(RemovalTarget::Device)
+        select_device(log, device_ids, selector, kind).map(RemovalTarget::Device)
     }
 }
 
@@ -162,13 +162,8 @@ fn select_devices(
         let mut admitted_ids = BTreeSet::new();
         if let (RemovalTarget::Device(device_id), KeptDevices::Selected(selectors)) = (target, kept) {
             let candidates = list_admitted_siblings(log, device_id, &[]);
-            let select = |selector: &String| {
-                select_candidate(
-                    candidates.iter().map(|&id| (id, log.get_device_name(id))),
-                    selector,
-                    &ADMITTED_DEVICES,
-                )
-            };
+            let select =
+                |selector: &String| select_device(log, candidates.iter().copied(), selector, &ADMITTED_DEVICES);
             let kept_ids: Result<Vec<_>, _> = selectors.iter().map(select).chain([Ok(replica.device_id())]).collect();
             admitted_ids = list_admitted_siblings(log, device_id, &kept_ids?);
         }
