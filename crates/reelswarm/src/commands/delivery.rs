@@ -1,13 +1,14 @@
 //! `send` and `delivery`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use reelswarm_node::api::delivery_messages::{Delivery, GetDelivery, SendFile};
 use reelswarm_node::api::messages::Seconds;
-use reelswarm_node::delivery::{DeliveryState, DeviceDelivery};
+use reelswarm_node::catalog::name_devices;
+use reelswarm_node::delivery::{DeliveryState, DeviceDelivery, FileDelivery};
 use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
 use tokio::time::{sleep, timeout};
@@ -98,8 +99,26 @@ async fn wait_for_recipients(session: &Session, delivery: &mut Delivery) -> Resu
         display.show_progress(Progress::Waiting { reason: summarize_recipients(delivery) });
         sleep(POLL_INTERVAL).await;
         let request = GetDelivery { file: delivery.file_id.to_string(), is_local: false, is_poll: true };
-        *delivery = session.client.send_request(request).await?;
+        let previous = std::mem::replace(delivery, session.client.send_request(request).await?);
+        check_dropped_recipients(&previous.progress, &delivery.progress)?;
     }
+}
+
+/// Fails if a recipient has left its site or project without the file, which would otherwise complete the delivery.
+fn check_dropped_recipients(previous: &FileDelivery, current: &FileDelivery) -> Result<(), NodeError> {
+    let remaining = current.devices.iter().filter(|it| it.is_recipient || it.status.state == DeliveryState::Verified);
+    let remaining_ids = BTreeSet::from_iter(remaining.map(|it| it.device.device_id));
+    let missing = previous.devices.iter().filter(|it| it.is_recipient && it.is_missing).map(|it| &it.device);
+    let dropped = Vec::from_iter(missing.filter(|device| !remaining_ids.contains(&device.device_id)));
+    // A member that loses one of several devices is still a recipient.
+    if dropped.is_empty() || current.recipient_count >= previous.recipient_count {
+        return Ok(());
+    }
+    Err(NodeError::other(format!(
+        "these devices have left a recipient site or project without the file: {}; repeat the command to wait for the \
+         remaining recipients",
+        name_devices(dropped.into_iter())
+    )))
 }
 
 /// Returns a text such as "9 of 12 recipients verified; missing devices: 1 failed, 2 fetching (at least 40%)".
