@@ -39,8 +39,11 @@ class Swarm(ABC):
     def get_log_path(self, host: Host) -> Path:
         return self.directories[host.index] / "daemon.log"
 
-    def start_process(self, host: Host, command: list[str], has_pipes: bool = False) -> None:
-        """Runs `command`, already wrapped for `host`. `has_pipes` enables `send_line` and `expect_line`."""
+    def start_process(self, host: Host, command: list[str], has_pipes: bool = False, has_session: bool = False) -> None:
+        """Runs `command`, already wrapped for `host`. `has_pipes` enables `send_line` and `expect_line`.
+
+        With `has_session`, the process leads a session of its own before this method returns.
+        """
         with open(self.get_log_path(host), "ab") as log:
             self.processes[host.index] = subprocess.Popen(
                 command,
@@ -48,6 +51,7 @@ class Swarm(ABC):
                 stdout=subprocess.PIPE if has_pipes else log,
                 stderr=log,
                 text=True,
+                start_new_session=has_session,
             )
 
     def send_line(self, host: Host, line: str) -> None:

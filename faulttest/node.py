@@ -35,9 +35,9 @@ class VolumeCluster(Cluster):
         return self.directories[host.index] / "volume" / "data"
 
     def start_daemon(self, host: Host) -> None:
-        # In the tool's own session, a paused daemon gets SIGHUP when the shell that started the tool exits.
         options = ["--enrollment-file"] if host.index in self.enrolling_indexes else []
-        self.start_process(host, ["setsid", *self.build_command(host, "daemon", *options)])
+        # In the tool's own session, a paused daemon gets SIGHUP when the shell that started the tool exits.
+        self.start_process(host, self.build_command(host, "daemon", *options), has_session=True)
 
 
 class Node:
