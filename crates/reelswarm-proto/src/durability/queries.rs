@@ -40,6 +40,11 @@ impl Durability {
         self.detector.get_contact_age(device_id, now)
     }
 
+    /// Whether the user has run `unseed` since `file_id` was last seeded or pinned here.
+    pub fn is_declined(&self, file_id: FileId) -> bool {
+        self.declined_files.is_declined(file_id)
+    }
+
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {
         self.copies.get_copy(file_id).map(|copy| LocalCopy {
             file_id,

@@ -411,6 +411,9 @@ impl Replica {
                 Output::PublishLoss(file_id) => self.maintenance.schedule_review(file_id),
                 Output::PublishHolding { file_id, is_urgent } => {
                     self.registers.schedule_holding(file_id, is_urgent, &self.core, &mut self.rng);
+                    if self.durability.is_declined(file_id) {
+                        self.registers.schedule_unseed(file_id, &self.core);
+                    }
                 }
             }
         }

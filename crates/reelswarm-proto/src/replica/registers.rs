@@ -66,6 +66,8 @@ pub(super) struct RegisterPublisher {
     conflict_counts: BTreeMap<RegisterKey, u32>,
     conflict_expiry_time: Duration,
     is_suspended: bool,
+    /// The files that the user has unseeded, and that the log has listed as seeded during this suspension.
+    unseeded_files: BTreeSet<FileId>,
 }
 
 impl RegisterPublisher {
@@ -85,6 +87,7 @@ impl RegisterPublisher {
             conflict_counts: BTreeMap::new(),
             conflict_expiry_time: Duration::ZERO,
             is_suspended: false,
+            unseeded_files: BTreeSet::new(),
         }
     }
 
@@ -118,6 +121,13 @@ impl RegisterPublisher {
         } else if is_new {
             let delay = rng.random_range(FETCH_DELAY_PER_DEVICE) * device_count.min(MAX_DELAYING_DEVICE_COUNT) as u32;
             self.schedule_publication(core.now + delay);
+        }
+    }
+
+    /// An `unseed` is published during a suspension too. It only clears a flag, so two suspended clones cannot alternate.
+    pub fn schedule_unseed(&mut self, file_id: FileId, core: &Core) {
+        if self.is_suspended && core.log.get_holding(core.device_id, file_id).is_seeded {
+            self.unseeded_files.insert(file_id);
         }
     }
 
@@ -172,6 +182,7 @@ impl RegisterPublisher {
     pub fn expire_conflicts(&mut self, now: Duration) {
         if now >= self.conflict_expiry_time {
             if std::mem::take(&mut self.is_suspended) {
+                self.unseeded_files.clear();
                 self.conflict_expiry_time = now + 2 * CONFLICT_LIFETIME;
             } else {
                 self.conflict_counts.clear();
@@ -180,16 +191,16 @@ impl RegisterPublisher {
     }
 
     pub fn is_due(&self, core: &Core) -> bool {
-        self.may_publish(core) && self.publication_time.is_some_and(|time| core.now >= time)
-    }
-
-    fn may_publish(&self, core: &Core) -> bool {
-        core.has_reconciled && !core.synchronizer.is_resuming() && !self.is_suspended
+        let has_changes = match self.is_suspended {
+            true => !self.unseeded_files.is_empty(),
+            false => self.publication_time.is_some_and(|time| core.now >= time),
+        };
+        has_changes && is_log_fresh(core)
     }
 
     /// Returns the entries that remove the announced holdings whose content is gone. They depend on no local record.
     pub fn author_withdrawals(&self, core: &Core, durability: &Durability) -> Vec<VerifiedEntry> {
-        if !self.may_publish(core) {
+        if self.is_suspended || !is_log_fresh(core) {
             return Vec::new();
         }
         let holdings = core.log.list_holdings(core.device_id).into_iter().map(|(file_id, announced)| {
@@ -204,6 +215,13 @@ impl RegisterPublisher {
     pub fn author_entries(&mut self, core: &Core, durability: &Durability) -> Vec<VerifiedEntry> {
         if !self.is_due(core) {
             return Vec::new();
+        }
+        if self.is_suspended {
+            let file_ids = std::mem::take(&mut self.unseeded_files).into_iter();
+            let changes = file_ids.filter(|&file_id| durability.is_declined(file_id)).map(|file_id| {
+                (file_id, Holding { is_seeded: false, ..core.log.get_holding(core.device_id, file_id) })
+            });
+            return core.get_author().update_holdings(changes).unwrap_or_default();
         }
         self.publication_time = None;
         self.published_files = std::mem::take(&mut self.changed_files);
@@ -234,4 +252,8 @@ impl RegisterPublisher {
     pub fn take_published_files(&mut self) -> BTreeSet<FileId> {
         std::mem::take(&mut self.published_files)
     }
+}
+
+fn is_log_fresh(core: &Core) -> bool {
+    core.has_reconciled && !core.synchronizer.is_resuming()
 }

@@ -85,6 +85,30 @@ fn running_clone_is_reported_until_it_stops() {
 }
 
 #[test]
+fn unseed_is_published_while_a_clone_is_reported() {
+    for is_clone_stopped in [true, false] {
+        let mut cluster = Cluster::new("aabb", 4);
+        let [file_id, later_id] = [(); 2].map(|()| cluster.save_file(0).0);
+        cluster.seed_file(1, file_id);
+        cluster.wait_until_converged();
+        let original = &cluster.nodes[1];
+        let clone =
+            cluster.add_node(Node::new(original.identity.clone(), original.info.clone(), original.disk.clone()));
+        cluster.seed_file(1, later_id);
+        cluster.wait_until(|cluster| [1, clone].iter().all(|&index| cluster.get_replica(index).is_clone_detected()));
+        cluster.advance_clock(Duration::from_secs(3));
+        if is_clone_stopped {
+            cluster.stop_node(clone);
+        }
+        assert!(cluster.is_listed_seeder(0, 1, file_id));
+        cluster.run_command(1, Command::Unseed(file_id)).unwrap();
+        cluster.advance_clock(Duration::from_secs(3));
+        assert!(cluster.get_replica(1).is_clone_detected());
+        assert!(!cluster.is_listed_seeder(0, 1, file_id), "is_clone_stopped={is_clone_stopped}");
+    }
+}
+
+#[test]
 fn bursts_of_seed_and_unseed_coalesce_and_the_last_command_wins() {
     let mut cluster = Cluster::new("aab", 5);
     let (file_id, _) = cluster.save_file(0);
