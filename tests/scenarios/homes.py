@@ -10,6 +10,11 @@ def add_gateway(world, name, **settings):
 def confine_next_nodes(world, node_count, gateways):
     """Applies to the next `node_count` nodes that `world` adds, from their first packet."""
     home_ips = "{" + ",".join(f"10.77.{len(world.nodes) + 1 + offset}.2" for offset in range(node_count)) + "}"
+    confine_addresses(home_ips, gateways)
+
+
+def confine_addresses(home_ips, gateways):
+    """`home_ips` is a network or a set in the syntax of nftables."""
     gateway_ips = "{" + ",".join(gateway.ip for gateway in gateways) + "}"
     rules = [
         "add table ip home",

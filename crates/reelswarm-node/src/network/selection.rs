@@ -31,8 +31,13 @@ pub fn get_surrounding_network(ip: IpAddr) -> IpNet {
 }
 
 /// Returns the networks in which a device is set up. `inviter_routes` has the source and the destination of each route
-/// to the inviting device, and is empty for the first device of a group.
-pub fn select_initial_networks(addresses: &[LocalAddress], inviter_routes: &[(IpAddr, IpAddr)]) -> Vec<IpNet> {
+/// to the inviting device, and is empty for the first device of a group. With `has_gateway`, the device may be at home.
+pub fn select_initial_networks(
+    addresses: &[LocalAddress],
+    inviter_routes: &[(IpAddr, IpAddr)],
+    has_gateway: bool,
+) -> Vec<IpNet> {
+    let mut single_ips = Vec::new();
     let ips = addresses.iter().map(|address| address.ip);
     let selected_ips: Vec<IpAddr> = if inviter_routes.is_empty() {
         // A global IPv6 address would expose the port to the internet, which the private IPv4 address beside it does not.
@@ -47,12 +52,15 @@ pub fn select_initial_networks(addresses: &[LocalAddress], inviter_routes: &[(Ip
         let is_beside_inviter =
             |ip: &IpAddr| inviter_routes.iter().any(|&(_, destination)| get_initial_network(destination).contains(ip));
         if tunnel_sources.is_empty() {
-            sources().chain(ips.filter(is_beside_inviter)).collect()
+            // Hotels use the private ranges of homes. In an office, a witness confirms the next lease.
+            let may_be_home = |ip: &IpAddr| has_gateway && ip.is_ipv4() && is_private(*ip) && !is_beside_inviter(ip);
+            single_ips.extend(sources().filter(may_be_home).map(IpNet::from));
+            sources().filter(|ip| !may_be_home(ip)).chain(ips.filter(is_beside_inviter)).collect()
         } else {
             tunnel_sources
         }
     };
-    IpNet::aggregate(&selected_ips.into_iter().map(get_initial_network).collect())
+    IpNet::aggregate(&selected_ips.into_iter().map(get_initial_network).chain(single_ips).collect())
 }
 
 /// Most homes and hotels use some part of 192.168.0.0/16.
@@ -73,7 +81,7 @@ pub fn select_usable_addresses(
     let known_networks = known_ips.iter().filter(|ip| !ip.is_loopback()).map(|&ip| IpNet::from(ip));
     let mut networks = Vec::from_iter(networks.iter().copied().chain(known_networks));
     if networks.is_empty() {
-        networks = select_initial_networks(addresses, &[]);
+        networks = select_initial_networks(addresses, &[], false);
     }
     let is_usable =
         |address: &&LocalAddress| networks.is_empty() || networks.iter().any(|net| net.contains(&address.ip));

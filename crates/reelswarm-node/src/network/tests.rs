@@ -36,10 +36,25 @@ fn initial_networks_are_those_that_lead_to_the_inviter() {
     ] {
         let pairs = Vec::from_iter(parse_list::<IpAddr>(routes).chunks(2).map(|pair| (pair[0], pair[1])));
         assert_eq!(
-            select_initial_networks(&parse_addresses(addresses), &pairs),
+            select_initial_networks(&parse_addresses(addresses), &pairs, false),
             parse_list::<IpNet>(expected),
             "{addresses}"
         );
+    }
+}
+
+#[test]
+fn joiner_that_may_be_at_home_records_only_its_private_address() {
+    for (address, inviter_ip, expected) in [
+        ("wifi=192.168.1.7", "10.20.0.1", "192.168.1.7/32"),
+        ("10.0.0.7", "10.20.0.1", "10.0.0.7/32"),
+        ("10.20.1.5", "10.20.0.1", "10.20.0.0/16"),
+        ("vpn=10.8.0.2", "10.20.0.1", "10.8.0.0/16"),
+        ("2001:db8:1::5", "2001:db8:2::1", "2001:db8:1::/64"),
+    ] {
+        let addresses = parse_addresses(address);
+        let routes = [(addresses[0].ip, inviter_ip.parse().unwrap())];
+        assert_eq!(select_initial_networks(&addresses, &routes, true), parse_list::<IpNet>(expected), "{address}");
     }
 }
 

@@ -18,7 +18,8 @@ pub(super) fn render_config(options: &NetworkOptions, token: Option<&Token>) -> 
         let names = token.into_iter().flat_map(|token| &token.inviter_addresses);
         let destinations = names.flat_map(|name| name.to_socket_addrs().into_iter().flatten());
         let routes = destinations.filter_map(|address| Some((find_source_address(address)?, address.ip())));
-        select_initial_networks(&list_local_addresses(), &Vec::from_iter(routes))
+        let has_gateway = token.is_some_and(|token| token.get_gateway_access().is_some());
+        select_initial_networks(&list_local_addresses(), &Vec::from_iter(routes), has_gateway)
     };
     Config::render_initial(
         &options.site,
