@@ -125,18 +125,23 @@ fn rebuilt_database_repeats_no_audit_record_and_no_event_id() {
 
 #[test]
 fn offer_of_an_earlier_run_is_no_failure_before_the_reconciliation() {
-    let workspace = Workspace::new();
-    let [mut ana, mut ben] = workspace.start_group(["ana", "ben"]);
-    workspace.write_source("cut.mov", 1000);
-    let file_id = ana.publish_file(&["cut.mov"]);
-    std::fs::File::create(workspace.get_path("large.mov")).unwrap().set_len(1 << 30).unwrap();
-    ana.start_share(&["large.mov"]);
-    ana.kill_daemon();
-    std::fs::remove_file(workspace.get_path("large.mov")).unwrap();
-    ben.stop_daemon();
-    ana.start_daemon();
-    ana.run_json(&["fetch", &file_id, "--offline", "--output", "output"]);
-    wait_for_events(&ana, "0", &["arrived"]);
-    ben.start_daemon();
-    wait_for_events(&ana, "0", &["arrived", "share_failed"]);
+    for is_resumed in [false, true] {
+        let workspace = Workspace::new();
+        let [mut ana, mut ben] = workspace.start_group(["ana", "ben"]);
+        workspace.write_source("cut.mov", 1000);
+        let file_id = ana.publish_file(&["cut.mov"]);
+        std::fs::File::create(workspace.get_path("large.mov")).unwrap().set_len(1 << 30).unwrap();
+        ana.start_share(&["large.mov"]);
+        ana.kill_daemon();
+        match is_resumed {
+            true => std::fs::remove_file(workspace.get_path("large.mov")).unwrap(),
+            false => ana.mark_restored(),
+        }
+        ben.stop_daemon();
+        ana.start_daemon();
+        ana.run_json(&["fetch", &file_id, "--offline", "--output", "output"]);
+        wait_for_events(&ana, "0", &["arrived"]);
+        ben.start_daemon();
+        wait_for_events(&ana, "0", &["arrived", "share_failed"]);
+    }
 }

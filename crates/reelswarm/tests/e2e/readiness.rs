@@ -159,11 +159,15 @@ fn pending_and_failed_shares_stay_listed_across_restarts_until_dismissed() {
     node.publish_file(&["pending.mov"]);
     let source = fs::File::create(workspace.get_path("large.mov")).unwrap();
     source.set_len(1 << 30).unwrap();
-    let interrupted_id = node.start_share(&["large.mov", "--name", "interrupted.mov"]);
+    node.start_share(&["large.mov", "--name", "interrupted.mov"]);
+    node.kill_daemon();
+    node.mark_restored();
+    node.start_daemon();
+    let resumed_id = node.start_share(&["large.mov", "--name", "resumed.mov"]);
     node.kill_daemon();
     source.set_len(1 << 29).unwrap();
     node.start_daemon();
-    node.wait_for_json(&["status", &interrupted_id], |status| status["state"] == "failed");
+    node.wait_for_json(&["status", &resumed_id], |status| status["state"] == "failed");
     let changed_id = node.start_share(&["large.mov", "--name", "changed.mov"]);
     source.set_len(1).unwrap();
     node.wait_for_json(&["status", &changed_id], |status| status["state"] == "failed");
@@ -173,7 +177,8 @@ fn pending_and_failed_shares_stay_listed_across_restarts_until_dismissed() {
     let reply = node.run_json(&["shares"]);
     let expected = [
         ("pending.mov", "pending", "member"),
-        ("interrupted.mov", "failed", "changed"),
+        ("interrupted.mov", "failed", "interrupted"),
+        ("resumed.mov", "failed", "changed"),
         ("changed.mov", "failed", "changed"),
     ];
     for (name, state, reason) in expected {
@@ -184,6 +189,7 @@ fn pending_and_failed_shares_stay_listed_across_restarts_until_dismissed() {
     node.run_command(&["shares", "dismiss", "pending.mov"]).expect_failure(1, "retract");
     node.run_command(&["shares", "dismiss", "missing.mov"]).expect_failure(6, "missing.mov");
     node.run_json(&["shares", "dismiss", "interrupted.mov"]);
+    node.run_json(&["shares", "dismiss", "resumed.mov"]);
     node.run_json(&["retract", "pending.mov"]);
     node.stop_daemon();
     node.start_daemon();

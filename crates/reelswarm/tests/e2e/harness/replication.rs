@@ -70,6 +70,12 @@ impl Node {
         self.start_daemon();
     }
 
+    /// Gives the data directory of the stopped daemon the sign of a restore, after which no share resumes.
+    pub fn mark_restored(&self) {
+        let identity_path = self.data_directory.join("identity");
+        fs::set_permissions(&identity_path, fs::metadata(&identity_path).unwrap().permissions()).unwrap();
+    }
+
     /// Gives this node the disk of the stopped `original`, but its own site and listen address.
     pub fn copy_device(&self, original: &Node) {
         self.init_group();
