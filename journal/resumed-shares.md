@@ -57,6 +57,21 @@ Those three changes were measured only together.
 - That the window starved the crowd on disks of 100 MB/s. Hashing ahead removes that limit, and gained 0.05 at the median and nothing for the last. The source of that run
   is as slow as the store, so sealing never has a lead, and the delay of each commit behind a checkpoint of 64 MiB is probably exposed. That would explain 0.9 s at the median, but not 4.8 s for the last fetcher.
 
+## Checked by a second reader
+
+These ran on real daemons, with a kill or a stop during sealing. None gave a wrong byte, a key to an outsider or a share that hung.
+
+| While the daemon is down | Result |
+|---|---|
+| The source is replaced or recreated with its size and mtime, becomes a FIFO, or its parent is renamed, also behind a link | The share fails, and the fetch exits 6 |
+| In a directory, two files swap their names, or one is edited with its mtime restored | The same |
+| The database is deleted | The same. So it is when a copy of the data directory starts beside the original |
+| The sharer's copy is deleted, truncated or has changed bytes; or four further kills follow | It resumes, and the output equals the source |
+| One member joins, and another joins and is removed; likewise in a project | Only the first can fetch |
+
+Two end-to-end tests had been adapted by changing or deleting the source, which moved them from the path of an abandoned offer to that of a resumed share. They now cover both.
+No run observed ciphertext on the wire, so the rule for nonces was checked only by reading.
+
 ## What remains
 
 - The loss on disks that are slower than the link. It is not known whether it is constant or grows with the file. Smaller checkpoints during sealing would shorten each commit.

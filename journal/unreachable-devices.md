@@ -74,17 +74,21 @@ are probably its duplicates, but that control was not repeated. The simulator sh
 | Killed, seed 1 | 0.97 | 0.96 |
 | Killed and silent, seed 2 | 0.91 | 0.71, which is 10 s more |
 
+A silent gateway's forwarded links now close when the probe of the gateway itself times out, unless they have received data since their last activity check. So a congested probe ends no working transfer.
+With five daemons of a debug build in namespaces on a loaded host, the other gateway had forwarded 1 MB after a median of 10.9 s without that rule (8 losses, 7.4 to 12.1), and 5.9 s with it (5 losses, 5.7 to 10.7).
+The table above is from before it.
+
 36 idle daemons sent 0.74 kB/s each at the median, against 0.80 at `3bc27e3`.
 
 The fault test's `gateways` scenario passed with seed 1. With seed 2 it reported a crash: the tool had paused a daemon 0.2 ms after spawning it, before `setsid`, and that process died
-of SIGHUP as the shell that had started the tool exited. No other check failed.
+of SIGHUP as the shell that had started the tool exited. No other check failed. [The tool is fixed](bugs/operations/fault-test-kills-paused-daemon.md).
 
 ## What remains
 
 - **The last fetcher of `firewalls` misses 1.25.** A site with four reachable fetchers and six others needs its idle reachable machines, but a relay takes one stripe, and its uplink was half idle.
   Relays that take several stripes, or that are fed by indirect fetchers, are the next step. The coordinator also introduces indirect fetchers to each other.
 - The duplicates of a sharer that is alone in its site keep the first row at the limit of 1.30.
-- A gateway that goes silent is noticed only by the link's timeout. A link through it could close as soon as the direct link to that gateway does.
+- A gateway that goes silent still costs one probe timeout, 4 to 8 s. If neither the gateway nor the peer is a gossip neighbour, that is the link's 20 s.
 - A removed device is not forwarded, so its rescue needs a direct path or a gateway as its receiver.
 - A gateway that may not dial into the studio would need the studio's machines to register too.
 - A forwarded link moves to a direct route only when it closes or the source address changes.

@@ -79,6 +79,12 @@ impl LinkHandle {
         }
     }
 
+    /// Whether `gateway` forwards this link, and no data has arrived since the last activity check.
+    pub fn is_silent_through(&self, gateway: DeviceId) -> bool {
+        *self.state.route.lock() == Some(Route::Forwarded(gateway))
+            && !self.state.has_received_data.load(Ordering::Relaxed)
+    }
+
     pub fn close(&self) {
         self.state.close_requested.notify_one();
     }

@@ -301,11 +301,11 @@ impl Transport {
         self.0.rate_limiters.charge_peer(peer, cost, Instant::now());
     }
 
-    /// Closes the link to `peer` at once, discarding whatever is queued.
+    /// Closes the link to `peer` at once, discarding whatever is queued. The silent links that it forwards close too.
     pub fn disconnect(&self, peer: DeviceId) {
-        if let Some(link) = self.0.links.lock().get(&peer) {
-            link.close();
-        }
+        let links = self.0.links.lock();
+        let forwarded_links = links.values().filter(|link| link.is_silent_through(peer));
+        links.get(&peer).into_iter().chain(forwarded_links).for_each(LinkHandle::close);
     }
 
     pub fn disconnect_all(&self) {

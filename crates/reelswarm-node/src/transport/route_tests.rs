@@ -99,6 +99,19 @@ async fn two_devices_that_accept_no_connection_use_a_gateway_until_one_is_remove
 }
 
 #[tokio::test]
+async fn silent_forwarded_link_closes_with_the_link_to_its_gateway() {
+    let [first, second, gateway] = start_group([Indirect, Indirect, Gateway]).await;
+    first.transport.send_control(second.id, vec![1]);
+    wait_until(|| get_route(&first, &second) == Some(Route::Forwarded(gateway.id))).await;
+    let closure = wait_until(|| {
+        first.transport.disconnect(gateway.id);
+        get_route(&first, &second).is_none()
+    });
+    // Any link closes after 60 s without data.
+    tokio::time::timeout(Duration::from_secs(30), closure).await.unwrap();
+}
+
+#[tokio::test]
 async fn gateway_forwards_an_outsider_only_to_the_signer_of_an_unexpired_pass() {
     let [mut inviter, member, gateway] = start_group([Direct, Direct, Gateway]).await;
     let joiner_key = SigningKey::from_secret([7; 32]);
