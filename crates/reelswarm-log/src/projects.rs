@@ -198,6 +198,18 @@ impl Projects {
         self.requirements.values().any(|is_required| *is_required)
     }
 
+    /// Whether the author of `entry` had seen an update of its project that the author of `other` had not.
+    pub fn cites_later_update(&self, entry: &VerifiedEntry, other: &VerifiedEntry) -> bool {
+        let Some((scope, other_scope)) = entry.read_project_scope().zip(other.read_project_scope()) else {
+            return false;
+        };
+        scope.change_ids != other_scope.change_ids
+            && self.get_project(scope.project_id).is_some_and(|project| {
+                let known_updates = project.list_cited_updates(&other_scope.change_ids);
+                scope.change_ids.iter().any(|entry_id| !known_updates.contains_key(entry_id))
+            })
+    }
+
     /// Returns the members that may still get the key of an entry with `scope` without a reshare.
     pub(crate) fn list_entitled_members(&self, scope: &ProjectScope) -> BTreeSet<MemberId> {
         let project = self.get_project(scope.project_id);

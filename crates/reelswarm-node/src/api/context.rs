@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::Replica;
 use tokio::time::{Instant, timeout_at};
 
 use super::Services;
@@ -47,6 +48,14 @@ impl RequestContext {
         let deadline = Deadline::new(timeout);
         services.replica.require_freshness(freshness, deadline.0).await?;
         Ok(Self { services, freshness, deadline })
+    }
+
+    /// A [`Freshness::BestEffort`] request must not give a key to the rosters of a backup.
+    pub(super) async fn require_present_rosters(&self) -> Result<(), NodeError> {
+        if self.freshness == Freshness::Local || !self.replica.read_replica(Replica::may_have_restored_rosters) {
+            return Ok(());
+        }
+        self.replica.require_freshness(Freshness::Reconciled, self.deadline.0).await
     }
 
     /// A [`Freshness::BestEffort`] request acts on a file that an old index has, but reports none as unknown from it.

@@ -128,6 +128,7 @@ pub(crate) async fn serve(context: ApiContext) -> Result<(), NodeError> {
         jobs: jobs.clone(),
         directory_locks: Arc::default(),
         subscriptions: None,
+        watches: Arc::default(),
     };
     let automation = Automation::start(&config.subscriptions, &config.watches, environment)?;
     ticket::remove_stale_tickets(&data_directory);

@@ -19,9 +19,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reelswarm_log::{MemberId, ProjectId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, SetOnce};
 
 pub(crate) use self::table::RuleTable;
+use self::table::WeakRuleList;
 pub(crate) use self::watch::compact_watch_states;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, SharerCount};
@@ -85,6 +86,8 @@ pub(crate) struct Environment {
     pub directory_locks: Arc<Mutex<BTreeMap<PathBuf, Arc<tokio::sync::Mutex<()>>>>>,
     /// Set for watches, which must not share the outputs of these.
     pub subscriptions: Option<RuleTable<Subscription>>,
+    /// Set once every stored watch has started. A watch must not share the exports of another project.
+    pub watches: Arc<SetOnce<WeakRuleList<Watch>>>,
 }
 
 impl Environment {
@@ -110,7 +113,9 @@ impl Automation {
     ) -> Result<Self, NodeError> {
         let subscriptions = RuleTable::start(subscriptions, Arc::new(environment.clone()))?;
         let environment = Environment { subscriptions: Some(subscriptions.clone()), ..environment };
+        let watch_list = environment.watches.clone();
         let watches = RuleTable::start(watches, Arc::new(environment))?;
+        assert!(watch_list.set(watches.downgrade()).is_ok(), "an environment belongs to one `Automation`");
         Ok(Self { subscriptions, watches })
     }
 

@@ -9,8 +9,8 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -238,7 +238,21 @@ pub(crate) struct RuleTable<R> {
     update_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// Lets a rule read the others of its table, which owns its task.
+pub(crate) struct WeakRuleList<R>(Weak<Mutex<BTreeMap<String, RunningRule<R>>>>);
+
+impl<R: Rule> WeakRuleList<R> {
+    /// Returns `None` once the daemon is stopping.
+    pub fn list_rules(&self) -> Option<Vec<R>> {
+        Some(self.0.upgrade()?.lock().values().map(|running| running.rule.clone()).collect())
+    }
+}
+
 impl<R: Rule> RuleTable<R> {
+    pub(super) fn downgrade(&self) -> WeakRuleList<R> {
+        WeakRuleList(Arc::downgrade(&self.rules))
+    }
+
     pub(super) fn start(configured_rules: &[R], environment: Arc<Environment>) -> Result<Self, NodeError> {
         let directory = environment.data_directory.path().join(R::PLURAL_NAME);
         let table = Self { directory, environment, rules: Arc::default(), update_lock: Arc::default() };

@@ -82,14 +82,14 @@ pub(crate) fn may_be_later_cut(
     // Within one second, a member of the project has just been added, and a former member has just been removed.
     let is_member = log.is_in_audience(Audience::Project(project_id), device_id);
     let is_later = (file.shared_at_unix_seconds, !is_member) > (matched_file.shared_at_unix_seconds, false);
-    // A link does not depend on the sharer's clock.
+    // A link and a cited roster do not depend on the sharer's clock.
     let is_later_version = || {
         unreadable.read_version_number() > matched.read_version_number()
             && (log.get_version_stack(matched_file.file_id))
                 .is_ok_and(|stack| stack.iter_versions().any(|version| version.file_id == file.file_id))
     };
-    (is_later || is_later_version())
-        && unreadable.read_project_id() == Some(project_id)
+    unreadable.read_project_id() == Some(project_id)
+        && (is_later || is_later_version() || log.get_projects().cites_later_update(unreadable, matched))
         && log.is_project_member_file(project_id, file.file_id)
 }
 

@@ -8,7 +8,7 @@ use reelswarm_log::{Author, FileRef, Log, PrivateDescription, VerifiedEntry, Ver
 
 use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
 use crate::durability::NeededCopies;
-use crate::sync::{SyncState, Synchronizer};
+use crate::sync::{IndexOrigin, SyncState, Synchronizer};
 
 impl Replica {
     pub fn device_id(&self) -> DeviceId {
@@ -49,6 +49,12 @@ impl Replica {
     /// A backup from before the first join cannot be told from a group of one device, and has no address to dial.
     pub fn is_restored_alone(&self) -> bool {
         self.is_restored && self.core.log.current_device_count() == 1
+    }
+
+    /// Whether the index is a backup's that has not caught up, so that it may lack a `project remove` or `project require`
+    /// that this device had seen.
+    pub fn may_have_restored_rosters(&self) -> bool {
+        self.core.synchronizer.get_index_origin() == IndexOrigin::Empty && !self.core.log.get_projects().is_empty()
     }
 
     pub fn is_removed(&self) -> bool {

@@ -46,6 +46,7 @@ pub async fn list_watches(services: &Services, _: ListWatches) -> Result<RuleLis
 
 pub async fn add_watch(services: &Services, rule: Watch) -> Result<RuleStatus<Watch>, NodeError> {
     rule.check_audience(&services.catalog)?;
+    rule.check_nesting(services.automation.watches.list_rules()).await?;
     services.automation.watches.add_rule(rule).await
 }
 

@@ -29,6 +29,7 @@ pub async fn reshare_files(
     services: &RequestContext,
     request: ReshareFiles,
 ) -> Result<Change<SelectedFiles>, NodeError> {
+    services.require_present_rosters().await?;
     let selection = select_files(services, &request.0, Replica::check_reshare).await?;
     if !request.0.is_dry_run {
         services.shares.reshare_files(&selection.file_ids, None).await?;

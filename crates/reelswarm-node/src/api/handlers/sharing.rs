@@ -14,6 +14,9 @@ use crate::sharing::{ShareState, ShareStatus};
 use crate::transfer::ShareOptions;
 
 pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result<ShareStatus, NodeError> {
+    if !request.everyone {
+        services.require_present_rosters().await?;
+    }
     let copy_count = request.copy_count.unwrap_or(MIN_COPY_COUNT);
     let tags = request.tags.iter().map(|tag| tag.trim().to_owned()).collect();
     let link_policy = LinkPolicy::new(request.follow_links);

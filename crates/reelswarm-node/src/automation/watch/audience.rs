@@ -1,9 +1,15 @@
 //! Decides who gets the shares of a watch, and pauses one that names nobody while the group requires that.
+//!
+//! Invariant: an export of a project's watch reaches no other audience through a watch on the same or an outer directory,
+//! unless that one is on the same directory and names a project too.
+
+use std::path::{Path, PathBuf};
 
 use reelswarm_log::{Audience, Log};
 
 use super::Watcher;
 use crate::automation::RuleDetails;
+use crate::blocking::run_blocking;
 use crate::catalog::Catalog;
 use crate::config::{Label, Watch};
 use crate::error::{ErrorKind, NodeError};
@@ -25,11 +31,61 @@ impl Watch {
     pub(crate) fn lacks_audience(&self, log: &Log) -> bool {
         self.project.is_none() && !self.everyone && log.get_projects().is_audience_required()
     }
+
+    /// Fails if this watch and one of `others` are nested, so that the outer one would share a project's directory.
+    pub(crate) async fn check_nesting(&self, others: Vec<Watch>) -> Result<(), NodeError> {
+        let rule = self.clone();
+        run_blocking(move || {
+            let mut pairs = others.iter().flat_map(|other| [(&rule, other), (other, &rule)]);
+            let Some((outer, inner)) = pairs.find(|(outer, inner)| outer.find_enclosing_item(inner).is_some()) else {
+                return Ok(());
+            };
+            let (outer, inner) = (&*outer.directory, &*inner.directory);
+            let message = format!(
+                "the watch on {outer:?} would share the project's exports in {inner:?} with another audience; use \
+                 separate directories"
+            );
+            Err(NodeError::new(ErrorKind::Usage, message))
+        })
+        .await
+    }
+
+    /// Blocks. Returns the item of this watch that is or contains the directory of `inner`, if that has another project.
+    fn find_enclosing_item(&self, inner: &Watch) -> Option<PathBuf> {
+        inner
+            .project
+            .as_ref()
+            .filter(|&project| !self.project.as_ref().is_some_and(|own| own.is_match(project.as_str())))?;
+        let inner_directory = resolve_links(&inner.directory);
+        let name = inner_directory.strip_prefix(resolve_links(&self.directory)).ok()?.iter().next()?;
+        self.is_name_match(name).then(|| self.directory.join(name))
+    }
+
+    /// Blocks. Whether the item `path` of this watch is or contains an export that only `other` may share.
+    fn is_reserved_item(&self, path: &Path, other: &Watch) -> bool {
+        let is_common_item = || {
+            path.file_name().is_some_and(|name| other.is_name_match(name))
+                && resolve_links(&other.directory) == resolve_links(&self.directory)
+        };
+        (self.project.is_none() && other.project.is_some() && is_common_item())
+            || self.find_enclosing_item(other).is_some_and(|item| item == path)
+    }
+}
+
+fn resolve_links(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| path.to_owned())
 }
 
 const MISSING_AUDIENCE: &str = "this group requires an audience for each watch; run `reelswarm watch` with the same options and --project NAME or --everyone";
 
 impl Watcher<'_> {
+    /// Whether the item `path` belongs to the watch of another project.
+    pub(super) async fn is_reserved(&self, path: &Path) -> Result<bool, NodeError> {
+        let others = self.context.environment.watches.wait().await.list_rules();
+        let (others, rule, path) = (others.ok_or_else(NodeError::daemon_stopping)?, self.rule.clone(), path.to_owned());
+        run_blocking(move || Ok::<_, NodeError>(others.iter().any(|other| rule.is_reserved_item(&path, other)))).await
+    }
+
     /// The exports that arrive meanwhile are shared afterwards.
     pub(super) async fn wait_for_audience(&mut self) -> Result<(), NodeError> {
         let (rule, context) = (self.rule, self.context);

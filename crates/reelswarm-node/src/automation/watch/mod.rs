@@ -19,6 +19,7 @@ mod tombstone;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
@@ -65,6 +66,7 @@ impl Rule for Watch {
             (DirectoryIdentity::read(&self.directory).await?, read_marker_time(&context.state_path).await?);
         let mut state = WatchState::new(directory, marker_time, &context.environment.replica);
         (state.marks_shares, state.generation) = (true, find_generation(context));
+        state.project.clone_from(&self.project);
         state.inherit_stacks(&context.state_path).await?;
         let paths = self.list_items().await?;
         if !self.include_existing {
@@ -156,9 +158,13 @@ impl Watch {
 
     /// Excludes symbolic links, which would share something outside the directory.
     fn is_match(&self, entry: &fs::DirEntry) -> bool {
-        let name = entry.file_name().to_string_lossy().to_ascii_lowercase();
         entry.file_type().is_ok_and(|file_type| file_type.is_file() || file_type.is_dir())
-            && !name.starts_with('.')
+            && self.is_name_match(&entry.file_name())
+    }
+
+    fn is_name_match(&self, name: &OsStr) -> bool {
+        let name = name.to_string_lossy().to_ascii_lowercase();
+        !name.starts_with('.')
             && !is_system_path(name.as_ref())
             && !name.ends_with('~')
             && !has_temporary_name(name.as_ref())

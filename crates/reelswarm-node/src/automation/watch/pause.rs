@@ -111,13 +111,31 @@ impl Watcher<'_> {
             self.save_state().await?;
         }
         let cause = match self.state.pause {
-            None => return Ok(()),
-            Some(PauseReason::Removed) => "this watch was removed, and a restore has brought it back",
+            None => return self.record_project_change().await,
+            Some(PauseReason::Removed) => {
+                "this watch was removed, and a restore has brought it back; it may also have got another project since \
+                 the backup"
+            }
             Some(PauseReason::Restored) => {
                 "this watch was restored or copied, and no other device can show that it was not removed meanwhile"
             }
         };
         context.set_details(RuleDetails { is_paused: true, ..RuleDetails::default() });
         Err(NodeError::other(format!("{cause}; remove it, or continue it with `reelswarm watches resume {rule_id}`")))
+    }
+
+    /// Ends the generation of the rule's earlier audience, with which a backup would otherwise share the later exports.
+    /// A crash between the two writes pauses the watch.
+    async fn record_project_change(&mut self) -> Result<(), NodeError> {
+        if self.state.project == self.rule.project {
+            return Ok(());
+        }
+        if let Some(generation) = self.state.generation {
+            let command = Command::RemoveWatch { rule_id: get_rule_id(&self.context.state_path), generation };
+            self.context.environment.replica.run_command(command).await?;
+            self.state.generation = find_generation(self.context);
+        }
+        self.state.project.clone_from(&self.rule.project);
+        self.save_state().await
     }
 }

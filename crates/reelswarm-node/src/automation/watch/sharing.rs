@@ -26,8 +26,8 @@ use crate::transfer::ShareOptions;
 pub(super) const MAX_SEALING_COUNT: usize = 4;
 
 impl Watcher<'_> {
-    /// Does nothing if the item is empty, is no new export, may gain a frame or has a writer. A writer is returned as a
-    /// reason to wait, which causes no backoff: closing a file does not change its fingerprint.
+    /// Does nothing if the item is empty, is no new export, is another project's, may gain a frame or has a writer. A
+    /// writer is returned as a reason to wait, which causes no backoff: closing a file does not change its fingerprint.
     pub(super) async fn start_share(
         &mut self,
         path: &Path,
@@ -37,6 +37,11 @@ impl Watcher<'_> {
         observation.sequence_delay = None;
         // The listing that excludes links can be older than this poll.
         if fingerprint.size_bytes == 0 || tokio::fs::symlink_metadata(path).await.is_ok_and(|item| item.is_symlink()) {
+            return Ok(None);
+        }
+        if self.is_reserved(path).await? {
+            // The record keeps the item private after the other watch is removed.
+            self.set_record(path, ItemRecord::new(Some(fingerprint), ItemStatus::Existing));
             return Ok(None);
         }
         let recorded = self.get_record(path).and_then(|record| record.fingerprint.as_ref());

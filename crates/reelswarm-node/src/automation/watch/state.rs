@@ -22,6 +22,7 @@ use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, FileLookup, find_file};
+use crate::config::Label;
 use crate::data_directory::{ChangeTime, list_record_paths};
 use crate::error::NodeError;
 use crate::jobs::get_expected_content;
@@ -51,6 +52,9 @@ pub(crate) struct WatchState {
     pub(super) marker_time: ChangeTime,
     /// The number of earlier removals of this rule. `None` while the group has no other device to store its removal.
     pub(super) generation: Option<u32>,
+    /// The project of the rule during `generation`.
+    #[serde(default)]
+    pub(super) project: Option<Label>,
     pub(super) pause: Option<PauseReason>,
     /// The mtimes of the tombstones that the addition of this watch could not delete.
     #[serde(default)]
@@ -210,6 +214,7 @@ impl WatchState {
             sealing_intents: Vec::new(),
             marker_time,
             generation: None,
+            project: None,
             pause: None,
             superseded_tombstones: Vec::new(),
             unrecorded_period: None,
