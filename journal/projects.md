@@ -67,9 +67,50 @@ The catalog is the only module that opens a name. The paths on which one could h
 | `year --project`, 2 seeds of 7 days | No outsider unwraps a key. A build that shares the same files with the group fails in both seeds |
 | Fault test, `projects`, seed 1, debug build, 9 daemons for 395 s | 95 faults, 52 roster changes, 117 project files, 314 fetches of them, and 193 by outsiders, which all failed: no violation. The author of the feature also wrote these checks |
 
+## A second check
+
+A tester who wrote none of this listed the promises M19 to M22 and those of the guide, and wrote `tests/histories/projects.py`. It runs 10 debug daemons, two of them `8964bde`,
+with three overlapping projects. Its clients share files, directories and versions, export to a watch, subscribe, send, play, reshare, retract and recover.
+It searches each data directory, log and reply for the markers of names, tags and content.
+
+| Seven runs of seeds 1 to 5, 26 rounds, at a load average of 100 to 300 on 32 cores | Count |
+|---|---|
+| Faults, and the restores and rollbacks to `8964bde` among them | 229; 17; 20 |
+| Stolen admins whose changes spread and were rejected | 5 |
+| Project files; outputs and playbacks compared with their sources | 595; 5,445 |
+| Fetches by outsiders after a round, which all exited 5 | 1,319 |
+| Fetches by a name that several cuts have | 1,174 |
+| Bytes searched | 21.8 GB |
+| Leaks, wrong cuts, and saved files that were no longer listed | 0 |
+| Fetches by members that missed the checker's timeout of 8 s | 7, in four runs |
+
+Seeds 1 and 2 ran before the fixes below. The seven slow fetches had all made progress. Five were of 21 to 24 MB. Two were of one file of 3 MB, and their cause is not known beyond the load.
+The timeout was not changed, so the script can fail on a busy host.
+
+The first runs of seeds 3 and 4 also reported a member without a key. The checker was wrong: it had removed that member from the project within 3 s of its reinstatement,
+before the automatic `Grant`. It now requires those keys before the next change, and both seeds were repeated. They owed 4 keys, which arrived. Nobody else has reviewed that change.
+
+**The random history found no leak. Combining two features by hand found five bugs:**
+
+| Bug | State |
+|---|---|
+| [A watch on an outer directory shared a project's exports](bugs/projects/outer-watch-shares-project-exports.md) | Fixed |
+| [A restore took the project from a watch](bugs/projects/restore-revives-audience-of-watch.md) | Fixed |
+| [A restored sharer used the roster of its backup](bugs/projects/restored-sharer-uses-earlier-roster.md) | Fixed |
+| [A slow clock made a name select an earlier cut](bugs/projects/slow-clock-hides-later-cut.md) | Fixed |
+| [An earlier release gives a new version to the group](bugs/projects/earlier-release-replaces-project-file.md) | Open |
+
+After the fixes, the fault test's `projects` with seed 7 had 47 faults, 51 project files and 60 fetches by outsiders, and no violation. A second reading of its checks:
+
+| Check | Can it pass with nothing checked? |
+|---|---|
+| `projects` | No, it requires five counts above 0. But it excuses a sharer that a restore may have affected, searches for no tag, and has no watch or `project require` |
+| `seals` | No. It requires a save after an interruption, and a seal without a fetch is a violation |
+| `deliveries` | Yes, in a run without a `verified` row; two of three other histories had no row. It also accepts the state from the start of a fetch: with every row of a history set to `verified`, it reported 2 of 10 |
+
 ## What remains
 
 - No full year has run with `--project`. Its one project always includes the founder, so it does not test the loss of a whole roster.
-- The log can close a project, but no command does. Nobody can ask the sharers for a project's history.
 - A name is refused while its project has any later unreadable file. A member who has left a busy project therefore needs IDs.
 - The cost of a first `list` with tens of thousands of project files, each of which needs an unwrap, is not measured.
+- The second check does not count deltas or resumed shares, and has no requests. `delivery` tells an outsider that has tried a fetch to ask for a `reshare`, which would not help.
