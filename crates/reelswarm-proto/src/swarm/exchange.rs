@@ -25,7 +25,7 @@ use super::piece_picker::PiecePicker;
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::profile::Profile;
 use super::sender_choice::ZoneLatencies;
-use super::sent_pieces::{MIN_CROWD_EXPONENT, SentPieces};
+use super::sent_pieces::SentPieces;
 use super::stripe_router::StripeRouter;
 use super::supply::Supply;
 use super::traffic_class::Demand;
@@ -222,10 +222,6 @@ impl Exchange {
         self.picker.record_stored_piece(index);
         self.router.record_stored_piece(index, now);
         let is_first_copy = self.router.is_first_copy(index);
-        if is_first_copy && self.demand.crowd_exponent >= MIN_CROWD_EXPONENT && !self.is_partial() {
-            // The source counts the piece as in flight until an update announces it.
-            self.peers.update_peers(|peer| peer.is_source, |peer| peer.pending_update.queueing_ms = Some(0));
-        }
         let is_receiver =
             |peer: &Peer| (is_first_copy || peer.is_mesh() || peer.needs_relay) && peer.can_use_piece(index);
         self.peers.update_peers(is_receiver, |peer| {
@@ -294,12 +290,6 @@ impl Exchange {
     ) -> Result<(), ProtocolViolation> {
         self.record_peer_pieces(peer_index, &update.new_pieces, context.now);
         let peer = &mut self.peers[peer_index];
-        if let Some(sent_pieces) = &mut self.sent_pieces {
-            let round_trip_seconds = context.links.get_link(peer.id).round_trip_seconds();
-            for index in update.new_pieces.decode(self.layout.piece_count()) {
-                sent_pieces.record_announcement(index, round_trip_seconds, context.now);
-            }
-        }
         if peer.received_offers.len() + update.offers.len() > MAX_OFFER_COUNT {
             return Err(ProtocolViolation);
         }

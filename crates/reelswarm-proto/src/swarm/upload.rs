@@ -13,8 +13,6 @@ use super::link_scheduler::Direction;
 use super::message::{Answer, PieceHeader, SwarmMessage};
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::PieceSet;
-use super::sent_pieces::{MIN_CROWD_EXPONENT, SentPieces};
-use super::traffic_class::{Demand, TrafficClass};
 use super::window::Route;
 use super::{Context, SwarmAction};
 
@@ -177,8 +175,10 @@ impl Exchange {
     }
 
     /// Returns a reader of `peer_indexes` and a piece that it lacks, although that has had the time to reach it.
-    fn find_overdue_piece(&self, peer_indexes: &[usize]) -> Option<(usize, u32)> {
-        let sent_pieces = self.sent_pieces.as_ref()?;
+    fn find_overdue_piece(&self, peer_indexes: &[usize], context: &Context<'_>) -> Option<(usize, u32)> {
+        let sent_pieces = self.sent_pieces.as_ref().filter(|pieces| {
+            pieces.permits_duplicate(context.uplink.get_file_demand(self.swarm_id).demand.crowd_exponent)
+        })?;
         let find_piece = |peer_index: &usize| {
             let peer = &self.peers[*peer_index];
             let (position, index) = peer.lacking_indexes.iter().enumerate().find(|(_, index)| {
@@ -191,27 +191,14 @@ impl Exchange {
         peer_indexes.iter().filter_map(find_piece).min().map(|(_, _, peer_index, index)| (peer_index, index))
     }
 
-    /// Returns `None` unless this device is the source of a crowd with a player.
-    fn get_paced_pieces(&self, context: &Context<'_>) -> Option<&SentPieces> {
-        let Demand { class, crowd_exponent } = context.uplink.get_file_demand(self.swarm_id).demand;
-        self.sent_pieces.as_ref().filter(|_| class == TrafficClass::Playback && crowd_exponent >= MIN_CROWD_EXPONENT)
-    }
-
     /// Returns the index of a peer, and the piece to suggest to it.
     fn select_receiver(&mut self, free_counts: FreeCounts, context: &mut Context<'_>) -> Option<(usize, Suggestion)> {
         let receivers = self.peers.find_ready_receivers(context.now);
         let peer_indexes =
             Vec::from_iter(receivers.filter(|index| self.can_take_offer(&self.peers[*index], free_counts, context)));
-        let [_, [slot_count, _]] = self.peers.compute_totals(context.now).slot_counts;
-        let paced_pieces = self.get_paced_pieces(context);
-        if paced_pieces.is_none_or(SentPieces::has_duplicate_credit)
-            && let Some((peer_index, index)) = self.find_overdue_piece(&peer_indexes)
-        {
+        if let Some((peer_index, index)) = self.find_overdue_piece(&peer_indexes, context) {
             self.peers[peer_index].lacking_indexes.retain(|other| *other != index);
             return Some((peer_index, Suggestion::Duplicate(index)));
-        }
-        if paced_pieces.is_some_and(|pieces| pieces.count_free_pieces(context.now) <= slot_count) {
-            return None;
         }
         if let Some((peer_index, index)) = self.router.suggest_unsent_piece(&self.peers, &peer_indexes, context) {
             return Some((peer_index, Suggestion::FirstCopy(index)));
@@ -324,10 +311,6 @@ impl Exchange {
         }
         let peer = &mut self.peers[peer_index];
         peer.record_unconfirmed_upload(now);
-        // An earlier release announces the piece only with its next answer, and a reader never.
-        if let Some(sent_pieces) = self.sent_pieces.as_mut().filter(|_| peer.profile.is_some() && !peer.is_reader()) {
-            sent_pieces.record_upload(index, now);
-        }
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.router.is_first_copy(index);
         self.router.record_peer_piece(index, peer.is_same_site);
