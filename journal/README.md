@@ -100,6 +100,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Measuring a crowd on a working day](working-day-benchmarks.md)
 - [Separate machines](separate-machines.md)
 - [The crowd simulator's network model](crowd-simulator.md)
+- [The cost of one event in the swarm, and a simulated studio of 2,000 machines](swarm-event-cost.md)
 - [A simulated year](simulated-year.md)
 - [The simulators' oracles could not see some bugs](simulator-exemptions.md)
 - [Fault testing of real daemons](fault-testing.md)

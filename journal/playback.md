@@ -60,6 +60,59 @@ The last row is too noisy to give the rule's cost. 21 in-memory crowds without a
 On 32 cores, with 27 fetchers, three viewers and 500 MB at 200 Mbit/s (seeds 901 to 903, in two series), the longest stalls were 5.5, 2.1 and 1.9 s without the rule, and 3.6, 2.5 and 2.7 s with it.
 The crowd's p99 rose by 0.19, 0.06 and 0.06, and by 0.13, 0.03 and 0.11. So it does not remove the stalls at that scale, and their cause was not traced.
 
+That rule has been replaced, as the next section describes.
+
+## The cause of the stalls
+
+The simulator now has viewers, which run the production `ReadWindows`. Traces of each piece's arrivals, simulated and on real daemons, showed five causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| When only a viewer had a free slot, the source dropped every unsent piece that the viewer could not use. They then waited until the source had nothing else | Piece 87 first left the sharer after 19 s. Stalls of 21 s | A reader gets first copies only in a stripe that no fetcher imports, and none is dropped for it |
+| A range of `Prioritize` was forgotten while its pieces were unsealed or on offer | A first picture after 21 s, because the index came last | Unsealed pieces count as pending, and `Lacking` is state, not an event |
+| The allocator made a crowd yield to a viewer of the same file | Fetchers named another transfer for 20 s, and their site ended at 1.5 | All flows of a file have its highest class |
+| A source's uploads are an open loop: a slot is free once a lane takes the piece | A real sharer at 60 Mbit/s had 70 to 190 pieces in flight, with or without viewers. A claim took 0.6 to 1.4 s at the median, and 5 to 9 s at p99 | The source sends a piece of `Lacking` again after 0.6 s |
+| Peers offered a viewer every new piece, and it declined those outside its window | Reasoned from the code | `Request` |
+
+Each step on `flat-small-sites` with three viewers, seeds 1 to 6. Without viewers the last fetcher has 1.14 to 1.16.
+
+| Step, each added to those above | Longest stall, s | Viewers above 0.5 s, of 18 | Last fetcher | Sharer's copies |
+|---|---|---|---|---|
+| None | 0.4 to 20.8 | 15 | 1.17 to 1.47 | 1.05 to 1.15 |
+| The classes of a file | 0.7 to 21.0 | 16 | 1.15 to 1.18 | 1.04 to 1.08 |
+| `Request`, and no first copies for readers. Two first pictures took 21 s | 0.1 to 4.1 | 10 | 1.15 to 1.23 | 1.01 to 1.03 |
+| Duplicates for the first quarter of the window, and a slot for each player. Likewise | 0.1 to 1.3 | 10 | 1.15 to 1.24 | 1.02 to 1.06 |
+| `Lacking` covers the whole window, and orders the first copies | 0.4 to 0.7 | 2 | 1.16 to 1.18 | 1.06 to 1.10 |
+| At most one duplicate for ten first copies | 0.5 to 1.1 | 11 | 1.15 to 1.18 | 1.04 to 1.06 |
+
+The last step costs stalls, but without it one variant collapsed: duplicates delayed the first copies, which became overdue too, and the crowd took 1.3 to 1.7.
+
+Seeds 1000 to 1003, simulated. The later build also has the choice of senders by outcome. A tenth of the fetchers play at half their link's rate from the moment of the share.
+
+| Crowd | Longest stall before; after, s | Last fetcher before; after; without viewers |
+|---|---|---|
+| `flat-small-sites`, 60 Mbit/s | 1.0 to 2.9; 0.3 to 0.4 | 1.26 to 1.56; 1.17 to 1.20; 1.15 to 1.16 |
+| `flat-sites`, 1 Gbit/s | 0.3 to 2.6; 0.3 to 0.5 | 1.04 to 1.08; 1.04 to 1.05 |
+| `studio-60` without its features, 200 Mbit/s with WAN delay | 1.7 to 20.8; **1.0 to 1.9** | 1.12 to 1.54; 1.08 to 1.11; 1.05 to 1.10 |
+
+@REAL@
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| The source holds a slot until the importer announces the piece | No stall above 0.6 s and 1.01 copies. It also helped crowds without viewers: the last of `dozen-idle` had 1.12 instead of 1.17. But `ethernet-single-lossy` had 8 or more instead of 1.2, and a real sharer with viewers used 80% of its uplink |
+| [A separate limit](playback-flight-limit.patch) of 0.25 s and three round trips of pieces in flight, only beside a player | Simulated stalls of 0.9 to 1.1 s with WAN delay, and no gain elsewhere. The crowd's rate then depends on its importers' latency: on saturated cores one real crowd took 2.9, against 1.2 without viewers. That run does not prove the limit guilty, but a viewer must not be able to do that |
+| An unsent piece that later ones have overtaken goes to the viewer; a viewer claims its next piece again after 0.5 s | Behind switches the stalls fell from about 4 s to 1.5 s, and two of three crowds rose from 1.2 or 1.3 to 1.85 |
+
+### What remains
+
+- **The open loop at the source is the main cause, and costs every crowd.** It needs a limit that tells the source's own queue from a lossy path and from slow importers.
+- Behind congested switches, in the first seconds of a first transfer, viewers stalled for 2 to 4 s in a build with most of these changes. One stripe's importer is slow, and the crowd itself gets under half its rate.
+- If nine tenths of a crowd play from slightly different times, they stall for 3 to 20 s, before and after. The sharer sends two copies.
+- A viewer that starts ahead of the crowd waits about 2.5 s for its first picture.
+- 32 MiB of read-ahead is half a second at 500 Mbit/s, which is less than the time until a duplicate.
+
 ## HTTP
 
 - The address has its own port, so a shared file never has the origin that holds the API's token.

@@ -119,24 +119,66 @@ and the crowd gained nothing.
 ## Site entries
 
 - A change is never compacted, because earlier releases keep unknown kinds and the sets must match. Each network has its own owner, so two admins who add networks at once lose nothing.
+- A command that changes nothing on its device is signed too. It was skipped at first, and then lost to an earlier change from across a partition.
 - A site has one limit, which each command replaces. A base limit beside a scheduled one was rejected, because it is unclear which of them `unlimited` ends.
 - The time zones are built in, so a container without them agrees with the other devices. A zone that a device does not know counts as always active.
 - `join` asks the inviter for its site before it redeems the token, so a failure leaves the token usable.
 - Networks are separate from the published site of a device, so a visiting laptop can later route by them without writing an entry.
 
+## Short transfers of a higher class
+
+A trace of the allocator showed two faults, which hid each other.
+
+- **A pause outlasted its cause.** A device without flows sent no report, so its last one stayed for 3 s. A device now reports at once when its highest class ends.
+- **A starved transfer could not grow.** The others yielded three times its rate, which was nearly nothing, and had up to 5 s of the link in flight. The experiment then concluded that the link was wide.
+  They now yield at least half, and the experiment lasts until those pieces have arrived.
+
+So `narrow-urgent` had two outcomes: the crowd lost 40%, or priority had no effect. Simulated at the scale of real runs, seeds 1 to 4; cells have the cut's last fetcher, and for `narrow-urgent` the median small fetch.
+
+| Change | `narrow-urgent` | `wide-urgent` | `narrow-late` |
+|---|---|---|---|
+| None | 0.98 to 1.40; 2.7 to 32 | 1.36 to 1.61 | 1.38 to 2.30 |
+| Only the report | | 1.20 to 1.23 | |
+| Only yielding half | 1.21 to 1.37; 3.3 to 6.6 | | 1.47 to 1.60 |
+| Both | 0.99 to 1.09; 6.6 to 22 | | 1.43 to 1.89 |
+| **And waiting for the pieces in flight** | 1.08 to 1.17; 5.7 to 6.3 | 1.18 to 1.28 | 1.36 to 1.61 |
+| The same, yielding everything | 1.17 to 1.19; 5.5 to 5.8 | | 1.28 to 1.47 |
+| Seeds 1000 to 1004, before | 0.96 to 1.46; 2.3 to 29 | 1.41 to 1.51 | 1.39 to 1.92 |
+| Seeds 1000 to 1004, after | 1.08 to 1.12; 5.5 to 8.2 | 1.18 to 1.21 | 1.42 to 1.57 |
+
+@REALLINK@
+
+## Second copies in the peak hour
+
+`peak-hour`, medians of seeds 1 to 4, with the simulator's earlier choice of replicas, which puts each in another site. The last column is `narrow-replicas` with a cut of priority 0.
+
+| Weight of all second copies beside an ordinary fetch | `saved`, p50 and p95 | The crowd's p50 | A cut on a narrow link |
+|---|---|---|---|
+| **A sixteenth** | 5.0, 17.6 | 1.49 | 1.16, 1.18 |
+| A quarter | 4.9, 17.4 | 1.46 | 1.27, 1.29 |
+| 1 | 4.4, 11.2 | 1.49 | 1.32, 1.55 |
+| No budget | 4.1, 10.6 | 1.48 | |
+
+The weight stayed. A share is now saved on a near device, so its second copy no longer crosses the site's link, while a higher weight would slow every cut that has no priority. The simulator has not confirmed the former.
+
+## A lying allocator
+
+An allocator that granted nothing stopped a limited site. Each device now also reports to two witnesses, whose grants apply once both have been far above the allocator's for 9 s. In the in-memory test, a fetch of 30 s
+ends within 45 s whichever device lies. It triples the reports.
+
+| Alternative | Why not |
+|---|---|
+| Another allocator each minute | It needs agreeing clocks. A device with a wrong one would get the whole limit for itself |
+| The higher grant of two | One liar of two could then lift the limit |
+| The median of three at every report | It would mix three experiments in normal operation |
+
+A false report was left. It takes what a real fetch of the highest priority would take, which any member may start. A cap on one device's part would halve the rate of every honest urgent fetch. Only the other site could confirm a flow.
+
 ## What remains
 
-- A cut that starts on a busy link loses about 8 s, while the others' pieces drain. Other files that are running when it starts on a wide link lose up to 10 s, once.
-- Small urgent fetches, one every 4 s, cost a crowd on a narrow link 1.3 to 1.4 of a bound that includes them, since each one restarts the experiment.
+- A cut that starts on a busy link still loses about 10 s, and small urgent fetches take six times their bound. Both wait for the others' pieces in flight, which the import windows allow to be many seconds of the link.
+- On a wide link, a series of urgent fetches still costs a crowd about a tenth, since each starts an experiment.
 - A second copy on a member of the crowd gets a sixteenth of its downlink, and took 9 times its bound on separate machines, as before. That needs another choice of replica.
-- The allocator trusts reports, and devices trust grants. One false `Playback` flow slowed a limited site four times, and a false allocator can slow its site to one piece in 8 s for each flow.
-- Playback in a crowd still stalls, and the cause was not traced. `bench.playback` with 30 machines at 60 Mbit/s, 150 MB and seed 1 varies too much to rank the attempts:
-
-  | Build | Longest stall, s | The crowd's p99 without and with viewers |
-  |---|---|---|
-  | `8964bde` | 5.3 | 1.18, 1.26 |
-  | With the budget, three versions | 3.0; 5.1; 4.1 | 1.24, 1.25; 1.25, 1.53; 1.16, 1.21 |
-  | Dropped: each viewer has one slot of its own at every sender, before any suggestion | 7.0 | 1.20, 1.43 |
-  | Dropped: the allocator gives all flows of a file its highest class, so that fetchers never yield to their viewers | 3.9 | 1.19, 1.68 |
-
+- One false `Playback` flow slowed a limited site four times. A false allocator can lift a limit, and a site of two devices has no witnesses.
+- [Playback](playback.md#the-cause-of-the-stalls) has its own entry. Two earlier attempts on real daemons were too noisy to rank: a slot for each viewer at every sender, and one class for all flows of a file. Both are now in use.
 - Windows were not changed to cover a pause of the process.

@@ -185,7 +185,7 @@ The largest studio took 49 core-minutes with 500 MB, and kept two cores busy wit
 
 ## What remains
 
-- `studio-2000` has not run with 60 GB. A faster run needs less work for each event in the swarm, or threads inside a site.
+- `studio-2000` has not run with 60 GB. [A later entry](swarm-event-cost.md) has a run with 6 GB.
 - The steps for separate machines have run only as 16 processes on loopback addresses, without rate limits. Their TCP goodput is a constant, not a measurement of each machine.
 - `frozen` stops random fetchers, of which most are importers. It does not look for the busiest. `busy-members` does not force members to be replicas.
 - `sharer-restart-sealing` ends with the fetches' error on `8964bde`, so it has no baseline ratio. The simulator treats a restart as sleep.

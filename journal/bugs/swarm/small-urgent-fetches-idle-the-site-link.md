@@ -11,3 +11,5 @@ its rate then decays for a further second or two while nothing uses the link.
 
 **Status.** Open in the simulator. On real daemons, in one run each, the crowd took 1.01 with `8964bde`, 1.39 with the first allocator, and 1.05 with the
 present one, whose small fetches gain only a factor of two. The allocator does not know how many bytes a flow lacks, so it cannot end the pause together with the flow.
+
+**Later.** The allocator kept the report of a finished flow for 3 s. With that and a second fault [fixed](../../site-link-budget.md#short-transfers-of-a-higher-class), the simulated crowd takes 1.08 to 1.12.
