@@ -95,7 +95,8 @@ Seeds 1000 to 1003, simulated. The later build also has the choice of senders by
 | `flat-sites`, 1 Gbit/s | 0.3 to 2.6; 0.3 to 0.5 | 1.04 to 1.08; 1.04 to 1.05 |
 | `studio-60` without its features, 200 Mbit/s with WAN delay | 1.7 to 20.8; **1.0 to 1.9** | 1.12 to 1.54; 1.08 to 1.11; 1.05 to 1.10 |
 
-@REAL@
+Real daemons ran only on saturated cores, where a crowd without viewers took 1.3 to 2.2, so **the gain is not confirmed there**. With 20 Mbit/s, 80 MB and seed 1000, one run each, the longest stall went from 10.2 to 4.4 s.
+The crowd's p99 without and with viewers was 1.27 and 1.47 before, and 1.47 and 1.51 after.
 
 ### What failed
 
@@ -108,8 +109,9 @@ Seeds 1000 to 1003, simulated. The later build also has the choice of senders by
 ### What remains
 
 - **The open loop at the source is the main cause, and costs every crowd.** It needs a limit that tells the source's own queue from a lossy path and from slow importers.
-- Behind congested switches, in the first seconds of a first transfer, viewers stalled for 2 to 4 s in a build with most of these changes. One stripe's importer is slow, and the crowd itself gets under half its rate.
-- If nine tenths of a crowd play from slightly different times, they stall for 3 to 20 s, before and after. The sharer sends two copies.
+- Behind congested switches, in the first seconds of a first transfer, viewers stall for 2.6 to 4.2 s. One stripe's importer is slow, and the crowd itself gets under half its rate.
+- If nine tenths of a crowd play from slightly different times, they still stall, and the sharer sends two copies. Seeds 1000 and 1001 had 2 and 16 s before. The rules above first made that 54 and 51 s.
+  Lifting the limit on duplicates for such a crowd gave 25 and 33 s, and also giving its readers first copies 8 and 1 s. Those two exceptions were chosen on these seeds.
 - A viewer that starts ahead of the crowd waits about 2.5 s for its first picture.
 - 32 MiB of read-ahead is half a second at 500 Mbit/s, which is less than the time until a duplicate.
 

@@ -44,8 +44,11 @@ impl SentPieces {
         }
     }
 
-    pub fn permits_duplicate(&self, crowd_exponent: u8) -> bool {
-        crowd_exponent < MIN_CROWD_EXPONENT || self.duplicate_credit >= 1.0
+    /// A crowd in which about half are readers depends on duplicates, since readers soon drop their pieces.
+    pub fn permits_duplicate(&self, crowd_exponent: u8, count_readers: impl FnOnce() -> usize) -> bool {
+        crowd_exponent < MIN_CROWD_EXPONENT
+            || self.duplicate_credit >= 1.0
+            || (2 * count_readers()).checked_ilog2() >= Some(crowd_exponent.into())
     }
 
     pub fn is_propagating(&self, index: u32) -> bool {

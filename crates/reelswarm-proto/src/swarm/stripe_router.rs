@@ -184,7 +184,10 @@ impl StripeRouter {
             peer_indexes.iter().partition(|index| peers[**index].is_reader());
         let fetched_stripes =
             peers.iter().filter(|peer| !peer.is_reader()).fold(0, |stripes, peer| stripes | peer.interest.stripes.0);
-        let reader_stripes = Stripes(merge_interests(peers, &readers).0 & !fetched_stripes);
+        // A few fetchers cannot supply a majority of readers.
+        let has_reader_majority = 2 * peers.iter().filter(|peer| peer.is_reader()).count() > peers.len();
+        let reader_stripes =
+            Stripes(merge_interests(peers, &readers).0 & if has_reader_majority { u8::MAX } else { !fetched_stripes });
         if let Some(index) = self.find_priority_piece(peers, &readers, reader_stripes) {
             let peer_index = select_importer(index, peers, &readers, context)?;
             self.record_peer_piece(index, peers[peer_index].is_same_site);

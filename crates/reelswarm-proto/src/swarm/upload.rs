@@ -176,8 +176,9 @@ impl Exchange {
 
     /// Returns a reader of `peer_indexes` and a piece that it lacks, although that has had the time to reach it.
     fn find_overdue_piece(&self, peer_indexes: &[usize], context: &Context<'_>) -> Option<(usize, u32)> {
+        let count_readers = || self.peers.iter().filter(|peer| peer.is_reader()).count();
         let sent_pieces = self.sent_pieces.as_ref().filter(|pieces| {
-            pieces.permits_duplicate(context.uplink.get_file_demand(self.swarm_id).demand.crowd_exponent)
+            pieces.permits_duplicate(context.uplink.get_file_demand(self.swarm_id).demand.crowd_exponent, count_readers)
         })?;
         let find_piece = |peer_index: &usize| {
             let peer = &self.peers[*peer_index];
