@@ -95,8 +95,9 @@ Seeds 1000 to 1003, simulated. The later build also has the choice of senders by
 | `flat-sites`, 1 Gbit/s | 0.3 to 2.6; 0.3 to 0.5 | 1.04 to 1.08; 1.04 to 1.05 |
 | `studio-60` without its features, 200 Mbit/s with WAN delay | 1.7 to 20.8; **1.0 to 1.9** | 1.12 to 1.54; 1.08 to 1.11; 1.05 to 1.10 |
 
-Real daemons ran only on saturated cores, where a crowd without viewers took 1.3 to 2.2, so **the gain is not confirmed there**. With 20 Mbit/s, 80 MB and seed 1000, one run each, the longest stall went from 10.2 to 4.4 s.
-The crowd's p99 without and with viewers was 1.27 and 1.47 before, and 1.47 and 1.51 after.
+Real daemons ran only on saturated cores, where a crowd without viewers took 1.3 to 2.2, so **the gain is not confirmed there**. With 20 Mbit/s, 80 MB and seeds 1000 and 1001, the longest stall went from 10.2 and 12.6 s to 4.4 and 5.4 s.
+The crowd's p99 without viewers was 1.27 and 1.32 before, and **1.47 and 1.54** after. With viewers it was 1.47 and 1.55, then 1.51 and 1.66. The later binary was built without link-time optimization and has
+all other changes since `3bc27e3`, so that rise needs a run on idle cores.
 
 ### What failed
 

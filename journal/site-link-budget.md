@@ -146,7 +146,8 @@ So `narrow-urgent` had two outcomes: the crowd lost 40%, or priority had no effe
 | Seeds 1000 to 1004, before | 0.96 to 1.46; 2.3 to 29 | 1.41 to 1.51 | 1.39 to 1.92 |
 | Seeds 1000 to 1004, after | 1.08 to 1.12; 5.5 to 8.2 | 1.18 to 1.21 | 1.42 to 1.57 |
 
-Real daemons ran only on saturated cores, so they neither confirm nor refute this. In one run each of `wide-urgent`, the cut had 2.35 before and 2.26 after.
+Real daemons ran only on saturated cores, so they neither confirm nor refute this. In one run each, the cut of `wide-urgent` had 2.35 before and 2.26 after.
+That of `narrow-urgent` had 0.99 and 1.20, while the median small fetch went from 37 to 4.3.
 
 ## Second copies in the peak hour
 
