@@ -73,6 +73,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [When a share is saved, and when a pin may end](receipts-and-pins.md)
 - [Where copies go, and who replaces them](placement-and-repair.md)
 - [Repair from facts, with slack](repair-from-facts.md)
+- [Save nearby, spread once](save-nearby.md)
 - [Bounded rereads](bounded-rereads.md)
 - [Silent machines, and machines that change their names](silent-machines.md)
 - [One ledger for space](space.md)

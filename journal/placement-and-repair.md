@@ -4,6 +4,8 @@ Time to `saved` should be 1.1 times one transfer although most candidates are la
 must be replaced without a storm every evening. The figures are simulated time from `reelswarm-proto/tests/replica`
 (20 ms per message, a fixed fetch rate, one seed each), not measurements of daemons. Rejected options were only reasoned.
 
+[Save nearby, spread once](save-nearby.md) has since put the cost of a transfer into the ranking.
+
 ## Placement
 
 | Option | Result |
