@@ -18,4 +18,4 @@ exit of a daemon is still a violation.
 
 ## Test
 
-`faulttest/tests/test_node.py` fails without the fix.
+`faulttest/tests/test_node.py` fails without the fix. Seed 2 of `gateways` then passed with a debug build (420 s, 45 faults, 5,758 commands).

@@ -20,6 +20,7 @@ so two suspended devices reach a fixed point. Publishing every withdrawal was re
 ## Test
 
 `unseed_is_published_while_a_clone_is_reported` in `reelswarm-proto`, with a stopped and with a running clone. It fails without the fix.
+Seed 1 of `random` passes at `1480d3c8`, which says little, since the timing of its commands varies. A run before that failed only `sites`, because its binary was older than that check and the fix that it tests.
 
 ## What remains
 
