@@ -60,6 +60,7 @@ class StudioRun:
     def __init__(self, arguments: argparse.Namespace, studio: Studio, testbed: Testbed) -> None:
         self.arguments, self.studio, self.testbed, self.hosts = arguments, studio, testbed, testbed.network.hosts
         self.outcomes = [ShareOutcome() for _ in studio.shares]
+        self._pending_sleeps = list(studio.sleeps)
 
     def measure_studio(self) -> Result:
         """The second transfer starts as soon as all others have ended."""
@@ -168,9 +169,11 @@ class StudioRun:
         return share
 
     def _wait_until_saved(self, workload: Workload, share: Share, offset_s: float) -> None:
-        """A sharer that is stopped cannot be asked."""
+        """A sharer that is stopped cannot be asked. A killed daemon exits only when its disk has answered."""
         for _, end_s in self.studio.list_outages(share.sharer.index):
             workload.sleep_for(end_s - offset_s - workload.get_elapsed_s() + SETTLE_S)
+        while any(sleep.host_index == share.sharer.index for sleep in tuple(self._pending_sleeps)):
+            workload.sleep_for(POLL_INTERVAL_S)
         workload.wait_until_saved(share)
 
     def _schedule_faults(self, workload: Workload, offset_s: float) -> None:
@@ -188,11 +191,13 @@ class StudioRun:
             self.testbed.swarm.stop_daemon(host)
             workload.sleep_for(sleep.duration_s)
             self.testbed.get_cluster().start_daemon(host)
+            self.testbed.get_cluster().wait_until_ready(host)
         else:
             set_stopped = self.testbed.set_frozen if kind == "freeze" else self.testbed.set_asleep
             set_stopped(host, True)
             workload.sleep_for(sleep.duration_s)
             set_stopped(host, False)
+        self._pending_sleeps.remove(sleep)
 
     def _partition_site(self, workload: Workload, partition: Partition) -> None:
         self.testbed.network.set_site_partitioned(partition.site_index, True)
