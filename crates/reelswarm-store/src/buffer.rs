@@ -18,6 +18,8 @@ const MAX_IDLE_HEAP_BYTES: usize = 16 << 20;
 const MAX_IDLE_HEAP_COUNT: usize = 128;
 /// While more than this is idle, a slab is freed when its last slot returns.
 const MAX_IDLE_SLAB_BYTES: usize = 48 << 20;
+/// Absorbs the bursts of a fast transfer, so that it rarely searches the slabs.
+const MAX_RECENT_SLOT_COUNT: usize = 32;
 
 static HEAP_POOL: Mutex<HeapPool> = Mutex::new(HeapPool::EMPTY);
 static SLAB_POOL: Mutex<SlabPool> = Mutex::new(SlabPool::EMPTY);
@@ -47,17 +49,33 @@ impl HeapPool {
 }
 
 struct SlabPool {
+    /// The slots that were returned last, which are the most likely to be in the processor's cache. The newest is last.
+    recent_slots: VecDeque<SlabSlot>,
     /// The idle slots of each slab that has one, by slab ID, in the order of their return.
     idle_slots: BTreeMap<usize, Vec<SlabSlot>>,
     idle_bytes: usize,
 }
 
 impl SlabPool {
-    const EMPTY: Self = Self { idle_slots: BTreeMap::new(), idle_bytes: 0 };
+    const EMPTY: Self = Self { recent_slots: VecDeque::new(), idle_slots: BTreeMap::new(), idle_bytes: 0 };
+
+    fn take_slot(&mut self, slot_bytes: usize) -> SlabSlot {
+        let index = self.recent_slots.iter().rposition(|slot| slot.size_bytes() == slot_bytes);
+        index.and_then(|index| self.recent_slots.remove(index)).unwrap_or_else(|| self.take_idle_slot(slot_bytes))
+    }
+
+    fn insert_slot(&mut self, slot: SlabSlot) {
+        self.recent_slots.push_back(slot);
+        if self.recent_slots.len() > MAX_RECENT_SLOT_COUNT
+            && let Some(oldest) = self.recent_slots.pop_front()
+        {
+            self.insert_idle_slot(oldest);
+        }
+    }
 
     /// Uses the fullest slab, so that the others drain and can be freed.
-    fn take_slot(&mut self, slot_bytes: usize) -> SlabSlot {
-        let candidates = self.idle_slots.iter().filter(|(_, slots)| slots[0].len() == slot_bytes);
+    fn take_idle_slot(&mut self, slot_bytes: usize) -> SlabSlot {
+        let candidates = self.idle_slots.iter().filter(|(_, slots)| slots[0].size_bytes() == slot_bytes);
         let slab_id = candidates.min_by_key(|(_, slots)| slots.len()).map(|(slab_id, _)| *slab_id);
         let mut slots = slab_id.and_then(|slab_id| self.idle_slots.remove(&slab_id)).unwrap_or_else(|| {
             let slots = SlabSlot::allocate_slab(slot_bytes).expect("the process can allocate memory");
@@ -72,8 +90,8 @@ impl SlabPool {
         slot
     }
 
-    fn insert_slot(&mut self, slot: SlabSlot) {
-        let (slab_id, slot_count, slot_bytes) = (slot.slab_id(), slot.count_slab_slots(), slot.len());
+    fn insert_idle_slot(&mut self, slot: SlabSlot) {
+        let (slab_id, slot_count, slot_bytes) = (slot.slab_id(), slot.count_slab_slots(), slot.size_bytes());
         let slots = self.idle_slots.entry(slab_id).or_default();
         slots.push(slot);
         self.idle_bytes += slot_bytes;
@@ -194,7 +212,7 @@ mod tests {
         let (mut pool, slot_bytes) = (SlabPool::EMPTY, 1 << 20);
         let mut slots = Vec::from_iter((0..200).map(|_| pool.take_slot(slot_bytes)));
         let used_slot = slots.swap_remove(100);
-        slots.into_iter().for_each(|slot| pool.insert_slot(slot));
+        slots.into_iter().for_each(|slot| pool.insert_idle_slot(slot));
         let actual_bytes = pool.idle_slots.values().flatten().count() * slot_bytes;
         assert_eq!(pool.idle_bytes, actual_bytes);
         assert!(actual_bytes.abs_diff(MAX_IDLE_SLAB_BYTES) < 4 * slot_bytes, "actual_bytes={actual_bytes}");

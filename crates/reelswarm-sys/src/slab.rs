@@ -31,6 +31,11 @@ impl SlabSlot {
         Ok(offsets.map(|offset| Self { slab: slab.clone(), range: offset..offset + slot_bytes }).collect())
     }
 
+    /// Unlike `len`, it reads nothing from the slab's shared header.
+    pub fn size_bytes(&self) -> usize {
+        self.range.len()
+    }
+
     /// Differs between any two slabs that exist at the same time.
     pub fn slab_id(&self) -> usize {
         self.slab.as_ptr().addr()
