@@ -13,6 +13,7 @@ mod frame;
 mod listing;
 mod name_rules;
 mod output;
+mod parallel;
 mod piece_copy;
 mod pieces;
 mod plaintext;

@@ -26,6 +26,7 @@ use crate::digests::DigestTable;
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{self, Entry, EntryKind, PackedListing};
 use crate::name_rules::{check_link_creation, explain_refusal};
+use crate::parallel::map_in_parallel;
 use crate::read_back::{ReadBack, find_unrestricted_mode};
 use crate::warnings::Warnings;
 
@@ -159,7 +160,9 @@ impl StagedTree {
 
     /// Makes the files writable that were created for a guard, by this handle or an earlier one. Must follow the last write.
     pub fn restore_modes(&self) -> Result<()> {
-        self.require_listing()?.entries().iter().filter(|entry| is_file(entry)).try_for_each(|entry| {
+        let files = Vec::from_iter(self.require_listing()?.entries().iter().filter(|entry| is_file(entry)));
+        map_in_parallel(files.len(), |index| {
+            let entry = files[index];
             let restore_mode = || {
                 let path = self.root.path().join(entry.staged_path());
                 let mode = find_unrestricted_mode(fs::symlink_metadata(&path)?.mode());
@@ -169,6 +172,7 @@ impl StagedTree {
                 .map(drop)
                 .add_context("set the mode of", entry.relative_path())
         })
+        .map(drop)
     }
 
     /// Evicts `range` of the packed stream from the page cache.
@@ -212,7 +216,8 @@ impl StagedTree {
     /// Must follow the last write. Also fails if an entry was removed from the staged tree.
     pub fn restore_modification_times(&self, warnings: &mut Warnings) -> Result<()> {
         let created = self.require_entries()?;
-        for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
+        let item_warnings = map_in_parallel(created.dirty_flags.len(), |index| {
+            let (entry, mut warnings) = (&created.listing.entries()[index], Warnings::default());
             let (path, times) =
                 (entry.staged_path(), build_timestamps(entry.modified_seconds, entry.modified_nanoseconds));
             let status = (self.root.get_file())
@@ -224,10 +229,12 @@ impl StagedTree {
                 .add_context("set the modification time of", entry.relative_path())?;
             let is_executable = matches!(entry.kind, EntryKind::File { is_executable: true, .. });
             if !entry.is_table() {
-                report_losses(&status, entry.modified_seconds, is_executable, entry.relative_path(), warnings);
+                report_losses(&status, entry.modified_seconds, is_executable, entry.relative_path(), &mut warnings);
             }
-            is_dirty.store(true, Ordering::Release);
-        }
+            created.dirty_flags[index].store(true, Ordering::Release);
+            Ok::<_, StoreError>(warnings.into_messages())
+        })?;
+        item_warnings.into_iter().flatten().for_each(|message| warnings.add_message(message));
         Ok(())
     }
 
@@ -343,12 +350,16 @@ fn is_file(entry: &Entry) -> bool {
 /// Returns the length of the content that `entry` has below `root`, unless it is missing, of another kind or too long.
 pub(crate) fn measure_item(root: &Path, entry: &Entry) -> Option<u64> {
     let path = root.join(entry.staged_path());
-    let metadata = fs::symlink_metadata(&path).ok()?;
+    measure_content(&path, &fs::symlink_metadata(&path).ok()?, entry)
+}
+
+/// As [`measure_item`], for the item at `path` that has `metadata`.
+pub(super) fn measure_content(path: &Path, metadata: &fs::Metadata, entry: &Entry) -> Option<u64> {
     match &entry.kind {
         EntryKind::Directory => metadata.is_dir().then_some(0),
         EntryKind::File { size_bytes, .. } => {
             Some(metadata.len()).filter(|length| metadata.is_file() && length <= size_bytes)
         }
-        EntryKind::Symlink { target } => (fs::read_link(&path).ok()?.as_os_str().as_bytes() == target).then_some(0),
+        EntryKind::Symlink { target } => (fs::read_link(path).ok()?.as_os_str().as_bytes() == target).then_some(0),
     }
 }

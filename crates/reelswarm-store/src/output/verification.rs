@@ -10,12 +10,14 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use super::{Content, StagedOutput, measure_item};
+use super::tree::measure_content;
+use super::{Content, StagedOutput};
 use crate::attributes::FileMetadata;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::open_for_reading;
 use crate::listing::{EntryKind, PackedListing};
 use crate::name_rules::{describe_unlisted_name, fold_name};
+use crate::parallel::map_in_parallel;
 use crate::read_back::{Location, ProgressCheck};
 use crate::system_names::is_system_path;
 
@@ -112,28 +114,27 @@ impl StagedOutput {
 
     /// Checks the name, kind and size of each item. Returns a hash of their devices and timestamps.
     fn check_items(&self) -> Result<blake3::Hash> {
-        let (root, mut hasher) = (self.content_path(), blake3::Hasher::new());
-        let mut inspect_item = |path: &Path| {
-            self.require_item(fs::symlink_metadata(path)).inspect(|item| {
-                let fields = [item.dev() as i64, item.mtime(), item.mtime_nsec(), item.ctime(), item.ctime_nsec()];
-                hasher.update(fields.map(i64::to_le_bytes).as_flattened());
-            })
+        let root = self.content_path();
+        let encode_stamp = |item: &fs::Metadata| {
+            [item.dev() as i64, item.mtime(), item.mtime_nsec(), item.ctime(), item.ctime_nsec()].map(i64::to_le_bytes)
         };
-        let content = inspect_item(&root)?;
+        let (content, mut hasher) = (self.require_item(fs::symlink_metadata(&root))?, blake3::Hasher::new());
+        hasher.update(encode_stamp(&content).as_flattened());
         let Content::Tree(tree) = &self.content else {
             let is_intact = content.is_file() && content.len() == self.size_bytes;
             return is_intact.then(|| hasher.finalize()).ok_or_else(|| self.describe_loss());
         };
         let listing = tree.require_listing()?;
-        for (index, entry) in listing.entries().iter().enumerate() {
-            inspect_item(&root.join(entry.staged_path()))?;
-            let Range { start, end } = listing.get_content_range(index);
+        let stamps = map_in_parallel(listing.entries().len(), |index| {
+            let (entry, Range { start, end }) = (&listing.entries()[index], listing.get_content_range(index));
+            let path = root.join(entry.staged_path());
+            let item = self.require_item(fs::symlink_metadata(&path))?;
             // On exFAT, macOS rewrites `._NAME` when `NAME` gets its attributes.
             let is_metadata = !entry.is_table() && is_system_path(entry.relative_path());
-            if measure_item(&root, entry) != Some(end - start) && !is_metadata {
-                return Err(self.describe_loss());
-            }
-        }
+            let is_intact = is_metadata || measure_content(&path, &item, entry) == Some(end - start);
+            is_intact.then(|| encode_stamp(&item)).ok_or_else(|| self.describe_loss())
+        })?;
+        hasher.update(stamps.as_flattened().as_flattened());
         check_tree_names(&root, listing).map(|()| hasher.finalize())
     }
 

@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use super::record::Publication;
 use crate::file_io::open_for_reading;
 use crate::listing::{EntryKind, PackedListing};
+use crate::parallel::map_in_parallel;
 
 /// Fills `buffer` from `offset` of the file at `path`, or of the packed stream of the directory with `listing`.
 pub(crate) fn read_content(
@@ -66,8 +67,8 @@ pub(super) fn inspect_content(
     listing: Option<&PackedListing>,
 ) -> io::Result<(Publication, Vec<Option<FileStamp>>)> {
     fs::symlink_metadata(path)?;
-    let entry_indexes = 0..listing.map_or(1, |listing| listing.entries().len());
-    let stamps: Vec<_> = entry_indexes.map(|index| read_stamp(path, listing, index)).collect::<io::Result<_>>()?;
+    let entry_count = listing.map_or(1, |listing| listing.entries().len());
+    let stamps = map_in_parallel(entry_count, |index| read_stamp(path, listing, index))?;
     let (mut hasher, mut file_count) = (blake3::Hasher::new(), 0);
     for stamp in stamps.iter().flatten() {
         hasher.update(stamp.map(i64::to_le_bytes).as_flattened());

@@ -17,11 +17,12 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use reelswarm_sys::{AccessMonitor, LeaseOutcome};
 use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags};
 
 use crate::file_io::open_for_reading;
+use crate::parallel::map_in_parallel;
 
 /// Smaller content is read in a few milliseconds after its last write.
 pub(crate) const MIN_GUARDED_BYTES: u64 = 8 << 20;
@@ -77,7 +78,7 @@ pub(crate) struct WriteGuard {
     is_intact: AtomicBool,
     descriptor_use: DescriptorUse,
     shards: [Mutex<HashMap<usize, FileState>>; SHARD_COUNT],
-    monitor: Mutex<Option<AccessMonitor>>,
+    monitor: RwLock<Option<AccessMonitor>>,
 }
 
 impl WriteGuard {
@@ -185,12 +186,14 @@ impl WriteGuard {
 
     /// Empties the kernel's queue of events, which is bounded.
     pub fn poll_monitor(&self) {
-        self.require(!self.query_monitor(AccessMonitor::take_foreign_access));
+        // The lock lasts until the guard is invalid, so that `finish` cannot miss an event that another thread has taken.
+        let monitor = self.monitor.write();
+        self.require(!monitor.as_ref().is_some_and(AccessMonitor::take_foreign_access));
     }
 
     /// Ends the guard. Returns whether each file that was read is still at `get_path`, and has had only own changes since.
     /// No write is in progress.
-    pub fn finish(&self, get_path: impl Fn(usize) -> PathBuf) -> bool {
+    pub fn finish(&self, get_path: impl Fn(usize) -> PathBuf + Sync) -> bool {
         let check_file = |(&index, state): (&usize, &FileState)| {
             let Some(is_protected) = state.is_protected else { return true };
             let Ok(file) = open_for_reading(&get_path(index)) else { return false };
@@ -204,10 +207,16 @@ impl WriteGuard {
                 && (is_protected || is_monitored())
                 && state.has_stamp(Stamp::new(file.metadata()))
         };
-        self.require(self.is_intact() && self.shards.iter().all(|files| files.lock().iter().all(check_file)));
+        if self.is_intact() {
+            let shards = self.shards.each_ref().map(Mutex::lock);
+            let files = Vec::from_iter(shards.iter().flat_map(|files| files.iter()));
+            self.require(
+                map_in_parallel(files.len(), |index| check_file(files[index]).then_some(()).ok_or(())).is_ok(),
+            );
+        }
         // A mapping that has ended before the lease has left its event by now.
         self.poll_monitor();
-        *self.monitor.lock() = None;
+        *self.monitor.write() = None;
         self.is_intact.swap(false, Ordering::AcqRel)
     }
 
@@ -218,7 +227,7 @@ impl WriteGuard {
     }
 
     fn query_monitor(&self, query: impl FnOnce(&AccessMonitor) -> bool) -> bool {
-        self.monitor.lock().as_ref().is_some_and(query)
+        self.monitor.read().as_ref().is_some_and(query)
     }
 
     /// `update` also gets the present stamp of `file`.

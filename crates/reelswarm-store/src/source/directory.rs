@@ -16,6 +16,7 @@ use crate::digests::{DigestTable, SegmentHashes, hash_segment};
 use crate::error::{IoContext, Result, StoreError};
 use crate::file_io::open_for_reading;
 use crate::listing::{Entry, EntryKind, PackedListing, encode_listing};
+use crate::parallel::map_in_parallel;
 use crate::scan::{LinkPolicy, is_inaccessible, scan_source};
 use crate::system_names::is_system_path;
 use crate::warnings::Warnings;
@@ -165,14 +166,14 @@ impl PackedDirectory {
     }
 
     pub fn reopen_files(&self) -> Result<()> {
-        self.iter_versions().try_for_each(|(index, entry, version)| match entry.kind {
+        self.check_versions(|index, entry, version| match entry.kind {
             EntryKind::File { size_bytes: 1.., .. } => SourceFile::reopen(self.get_path(index), version, &self.writers),
             _ => Ok(()),
         })
     }
 
     pub fn verify_unchanged(&self) -> Result<()> {
-        for (index, entry, version) in self.iter_versions() {
+        self.check_versions(|index, entry, version| {
             let path = self.get_path(index);
             if self.items[index].link_target().is_some() {
                 let link_path = self.root.join(entry.relative_path());
@@ -187,8 +188,16 @@ impl PackedDirectory {
             {
                 self.verify_names(entry, &path)?;
             }
-        }
-        Ok(())
+            Ok(())
+        })
+    }
+
+    /// Calls `check` for each item that is read from its volume, with its entry index.
+    fn check_versions(&self, check: impl Fn(usize, &Entry, &ItemVersion) -> Result<()> + Sync) -> Result<()> {
+        let check_item = |index: usize| {
+            self.items[index].version().map_or(Ok(()), |version| check(index, &self.listing.entries()[index], version))
+        };
+        map_in_parallel(self.items.len(), check_item).map(drop)
     }
 
     /// Fails if the directory `entry` has gained an item of the user. A removed item fails its own check.
