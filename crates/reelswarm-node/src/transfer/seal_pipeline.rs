@@ -1,7 +1,7 @@
 //! Reads and encrypts the pieces of a source, and releases each one only when the journal has its hash (invariant I8).
 //!
-//! Three stages run at the same time, so that no thread with other work waits for a commit: some threads seal, one commits
-//! their hashes in groups, and others release the pieces.
+//! No thread with other work waits for a commit: some threads seal, one commits their hashes in groups, and one releases
+//! the pieces. While pieces wait for that one, the others help it, so the window fills only during a slow commit.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
@@ -77,9 +77,15 @@ impl SealPipeline<'_> {
         std::thread::scope(|scope| {
             for _ in 0..(*WORKER_COUNT).min(indexes.len()) {
                 let (recorded_sender, unrecorded_sender) = (recorded_sender.clone(), unrecorded_sender.clone());
-                let (window, take_index) = (&window, &take_index);
+                let (window, take_index, recorded) = (&window, &take_index, &recorded);
                 scope.spawn(move || {
                     while is_running() {
+                        // The releasing thread holds the lock only while the channel is empty.
+                        let recorded_piece = recorded.try_lock().and_then(|receiver| receiver.try_recv().ok());
+                        if let Some(piece) = recorded_piece {
+                            record_result(self.release_piece(piece));
+                            continue;
+                        }
                         record_result(match window.wait_for_task() {
                             SealTask::Seal(slot) => match take_index() {
                                 Some(index) => self.seal_piece(index, slot, &unrecorded_sender, &recorded_sender),
@@ -89,13 +95,13 @@ impl SealPipeline<'_> {
                         });
                     }
                 });
-                // It empties the channel also after a failure, since other threads may wait for those slots.
-                scope.spawn(|| {
-                    for piece in std::iter::from_fn(|| recorded.lock().recv().ok()).filter(|_| is_running()) {
-                        record_result(self.release_piece(piece));
-                    }
-                });
             }
+            // It empties the channel also after a failure, since other threads may wait for those slots.
+            scope.spawn(|| {
+                for piece in std::iter::from_fn(|| recorded.lock().recv().ok()).filter(|_| is_running()) {
+                    record_result(self.release_piece(piece));
+                }
+            });
             drop(unrecorded_sender);
             record_result(self.commit_hashes(&unrecorded, recorded_sender, &window));
             drop(unrecorded);
