@@ -237,7 +237,7 @@ impl Transfers {
         let (reply, sessions) = oneshot::channel();
         let _ = self.engine.send(EngineEvent::ListChangedSessions(reply));
         let sessions = sessions.await.map_err(NodeError::other)?;
-        run_blocking(move || sessions.iter().map(|session| session.storage.checkpoint()).fold(Ok(()), Result::and))
+        run_blocking(move || sessions.iter().map(|session| session.storage.checkpoint(drop)).fold(Ok(()), Result::and))
             .await
     }
 }

@@ -131,11 +131,12 @@ impl OpenFile {
         let session = self.session.clone();
         spawn_blocking(move || {
             // The fetch of the copy that has failed gets the error.
-            let _ = session.storage.checkpoint();
+            let _ = session.storage.checkpoint(|copy| {
+                if should_read_back {
+                    spawn_repeated(move || copy.read_behind_writes());
+                }
+            });
             session.report_event(SessionEvent::Checkpointed);
-            if should_read_back {
-                spawn_repeated(move || session.storage.read_behind_writes());
-            }
         });
     }
 

@@ -215,22 +215,18 @@ impl PieceStorage {
         self.copies.lock().targets.iter().any(|target| target.copy.has_costly_sync())
     }
 
-    /// Makes the written pieces durable. A failure ends the fetch of that copy.
-    pub fn checkpoint(&self) -> Result<(), StepError> {
+    /// Makes the written pieces durable. A failure ends the fetch of that copy. `on_synced` gets each copy before the
+    /// next one is synced.
+    pub fn checkpoint(&self, on_synced: impl Fn(PieceCopy)) -> Result<(), StepError> {
         let Copies { sources, targets } = self.copies.lock().clone();
         let checkpoint_copy = |copy: PieceCopy| {
-            copy.checkpoint().map_err(StepError::from).inspect_err(|error| {
+            let result = copy.checkpoint().map_err(StepError::from).inspect_err(|error| {
                 let targets = targets.iter().filter(|target| target.copy == copy);
                 targets.for_each(|target| drop(target.error.set(error.clone())));
-            })
+            });
+            result.map(|()| on_synced(copy))
         };
         sources.into_iter().map(checkpoint_copy).fold(Ok(()), Result::and)
-    }
-
-    /// Follows a checkpoint, and blocks for at most a few seconds for each copy. Returns whether to repeat the call.
-    pub fn read_behind_writes(&self) -> bool {
-        let sources = self.copies.lock().sources.clone();
-        sources.iter().fold(false, |has_more, copy| has_more | copy.read_behind_writes())
     }
 
     fn list_targets(&self) -> Vec<Arc<Target>> {
