@@ -6,6 +6,7 @@ import mmap
 import signal
 import statistics
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from bench.bounds import compute_transfer_s
@@ -59,7 +60,12 @@ def build_sites(arguments: argparse.Namespace) -> list[Site]:
 
 
 def count_allocated_bytes(directory: Path) -> int:
-    return sum(path.lstat().st_blocks for path in directory.rglob("*")) * 512
+    block_count = 0
+    for path in directory.rglob("*"):
+        # A running daemon renames its temporary files.
+        with suppress(FileNotFoundError):
+            block_count += path.lstat().st_blocks
+    return block_count * 512
 
 
 def prefault_memory(size_bytes: int) -> None:
