@@ -226,7 +226,8 @@ impl PieceStorage {
             });
             result.map(|()| on_synced(copy))
         };
-        sources.into_iter().map(checkpoint_copy).fold(Ok(()), Result::and)
+        // The outputs come first, since a user waits for them.
+        sources.into_iter().rev().map(checkpoint_copy).fold(Ok(()), Result::and)
     }
 
     fn list_targets(&self) -> Vec<Arc<Target>> {
