@@ -79,5 +79,5 @@ Wrong guesses: that context switches were most of the gap to the roofline, that 
 
 ## What remains
 
-Check the files of a directory in parallel at the end. Read a base into the piece's buffer, without the copy in `read_unverified`. Verify recipes in batches. Measure `MSG_ZEROCOPY` on a physical interface, where it
+[A later entry](lane-threads.md) continues this one. Read a base into the piece's buffer, without the copy in `read_unverified`. Verify recipes in batches. Measure `MSG_ZEROCOPY` on a physical interface, where it
 saves the socket's zeroing and copy; on a virtual one the kernel copies anyway.

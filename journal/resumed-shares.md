@@ -74,10 +74,9 @@ No run observed ciphertext on the wire, so the rule for nonces was checked only 
 
 ## What remains
 
-- The loss on disks that are slower than the link. It is not known whether it is constant or grows with the file. Smaller checkpoints during sealing would shorten each commit.
+- The median's loss on disks that are slower than the link. Smaller checkpoints during sealing would shorten each commit. [A later entry](lane-threads.md) explains the last fetcher's loss, and has the studio case `sharer-restart-sealing`.
 - The last check of a resumed share waits for the reread. With a source that is not cached and not faster than the link, that is the time of the part that was sealed before.
 - Sources on NFS, SMB and exFAT do not survive a restart. The journal would protect them against everything but an undetected rollback.
 - A share whose sealing crashes the daemon would resume at each start.
-- The studio case `sharer-restart-sealing` has no figure. In one run with a debug build, the killed daemon had not exited 3 s later, probably in I/O to its throttled disk, and the benchmark's `status` failed.
 - The fault simulator resumes seals, but has run only the seeds of its short test with them.
 - Nothing was run on macOS, where each commit is an `F_FULLFSYNC`. There are at most 20 a second once sealing has run for a second, or one for each 8 MiB.
