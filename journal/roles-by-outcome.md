@@ -89,6 +89,8 @@ Only the second and the sixth row ran `8964bde` again; its other figures are fro
 
 ## What remains
 
+[Long transfers](outcome-in-long-transfers.md) later replaced the weight that a fetcher gives itself.
+
 - **The first transfer loses 2 to 3 s, and the last fast machine 2 s more.** With remembered rates, a second one gave 1.18 / 1.22 to 1.25.
 - **Two fast machines alone in a distant site** finish at 1.8 to 2.0 in the simulated `machines-120`. Each needs half of the file from the other, and has two or three slots there. The credit of a peer follows the usual latency of the window, not that of the peer.
 - **A fast majority gains nothing,** and stays at 1.24 to 1.26, near its control.
