@@ -68,6 +68,31 @@ The first row has four changes, which the next four rows measure alone, in one r
 
 ## Results
 
+**The result is mixed, and real daemons contradict the simulator for desks.** `3b03524e` and `b2dee46c` ran alternately on 32 cores. They also differ in other changes of that half hour.
+
+These are 36 held-out studios (`studio-60`, seeds 1010 to 1045, bounds of 125 s). Cells have the mean p50, then the median, the mean and the worst of the last machine.
+
+| Class (studios) | Before | Now |
+|---|---|---|
+| Standard (36) | 1.06; 1.13, 1.16, 1.44 | 1.07; 1.15, 1.16, 1.43 |
+| Desk (22) | 1.07; 1.12, 1.14, 1.65 | 1.06; 1.05, 1.09, 1.27 |
+| Slow disk (24) | 1.15; 1.23, 1.28, 2.01 | 1.11; 1.21, 1.25, 2.01 |
+| VPN (18) | 1.49; 1.56, 1.59, 2.79 | 1.33; 1.46, 1.47, 2.40 |
+| Wi-Fi (21) | 1.24; 1.29, 1.31, 1.61 | 1.18; 1.32, 1.31, **1.85** |
+| Fast (32) | 1.16; 1.12, 1.25, 2.86 | 1.14; 1.16, **1.38, 7.39** |
+| Late (20) | 1.03; 1.03, 1.09, 1.64 | 1.02; 1.03, 1.05, 1.15 |
+| Fetches of other shares (29) | 1.90; 2.93, 4.13, 11.20 | 1.68; 2.70, 4.15, **27.25** |
+
+The gains are much smaller than on the tuning seeds. I had chosen the changes from the worst of those, so part of their gain was regression to the mean.
+
+Real daemons, with seeds 2001 to 2003, on cores that were at most 54% busy. Cells have the last machine of each run.
+
+| Case | Before | Now |
+|---|---|---|
+| `wifi --size-mb 44`: the cell; the wired machines | 1.39, 1.35, 1.42; 1.11, 1.09, 1.10 | 1.31, 1.30, 1.32; 1.15, 1.11, 1.09 |
+| `desks --node-mbit-s 14 --size-mb 48`: the desks; the others | 1.42, 1.43, 1.50; 1.22, 1.21, 1.26 | **1.82, 1.78, 1.82**; 1.23, 1.26, 1.26 |
+| The most copies into a desk switch | 1.4 | **1.7 to 1.8** |
+
 Short transfers gain little, since learning takes most of their loss. These have the testbed's scale, with bounds of 30 s, and seeds 1000 to 1002. Cells have the range of the last machine, and the earlier ones are from [zones.md](zones.md#results) and [roles-by-outcome.md](roles-by-outcome.md#results).
 
 | Case | Before | Now |
@@ -88,6 +113,9 @@ A real group with half of its devices at `8964bde` (`flat-sites`, 8 Mbit/s, one 
 
 ## What remains
 
+- **The regression of real desks is not explained.** The further copies suggest that a desk's members accept all stripes from outside (`needs_suppliers`), or that a misplaced one is no longer moved. Real daemons learn zones more slowly
+  than simulated ones, so `ZONE_SEARCH_DURATION` may end first, and the members then count as behind. Disable those three in turn on real daemons. I ran the case only after the last change, which was too late.
+- **The fast machine at 7.39 was not traced.** It is in one of seeds 1010 to 1045. Transfers of 500 s were not run, nor was anything at 1 Gbit/s.
 - **Mild congestion makes no zone.** A switch whose members get 85% of their rate stays in a large zone, because the queues at saturated downlinks hide its latency. The largest cluster also absorbs single nodes, since its own
   outside paths all lead to congested zones. Each such move costs that switch about 10 s. A model with one term for each sender and each receiver, fitted over tens of seconds, could use the evidence of a long transfer.
 - **A zone has no spare uplinks.** Its members upload all that they download, and relays have no zone in a first transfer. Four switches of six took 1.04 without zones and 1.07 with them, at the median. Members that spare their uplinks add to that:
