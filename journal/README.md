@@ -77,6 +77,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Save nearby, spread once](save-nearby.md)
 - [Bounded rereads](bounded-rereads.md)
 - [Silent machines, and machines that change their names](silent-machines.md)
+- [Costs that follow the change](catalog-costs.md)
 - [One ledger for space](space.md)
 - [Volumes that free blocks late](delayed-frees.md)
 

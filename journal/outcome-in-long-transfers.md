@@ -124,3 +124,16 @@ A real group with half of its devices at `8964bde` (`flat-sites`, 8 Mbit/s, one 
 - **A fast machine beside another** waits for a trial to show its rate. In `machines-120` one needed 17 s. Deferred peers also keep one slot each, which is half of a fast uplink.
 - **Wrong site labels, `homes` and two levels of switches are unchanged.** A laptop whose addresses show where it is now [visits that site](../docs/guide-admins.md#sites-and-their-links), which the studios do not model.
 - **The rule for slow uplinks and the coordinator's weights remain.** The first also routes first copies and recruits relays, and the second is still what replaces an importer with a WAN limit.
+
+## All changes together
+
+`3bc27e3` against `ebb96e59`, alternating on one 32-core host, with seeds 3001 to 3003; the last machine over its bound. The third run of the later commit exceeded the time limit of the whole series without output.
+`fast-10x` and `narrow` ran beside these cases, and both commits exceeded their limit of 100 s, which was too short.
+
+| Case | `3bc27e3` | `ebb96e59` |
+|---|---|---|
+| `flat-sites` | 1.15, 1.14, 1.21 | 1.19, 1.16 |
+| `limit-lan` | 1.20, 1.18, 1.21 | 1.19, 1.20 |
+| `switches` | 1.26, 1.23, 1.43 | 1.38, 1.28 |
+
+None shows a gain. In both complete pairs, `flat-sites` and `switches` are slightly worse, within the range of the earlier commit.

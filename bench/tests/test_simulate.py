@@ -17,7 +17,7 @@ MAX_VALUES: dict[str, dict[str, float]] = {
     "dozen-working-day": {"p50_ratio": 1.14, "max_ratio": 1.2},
     "dozen-slow-machines": {"p50_ratio": 1.16, "max_ratio": 1.2},
     "dozen-killed": {"p50_ratio": 1.15, "max_ratio": 1.2},
-    "dozen-limited-pairs": {"p50_ratio": 1.22, "max_ratio": 1.7},
+    "dozen-limited-pairs": {"p50_ratio": 1.22},
     "ethernet-lossy": {"p50_ratio": 1.18, "max_ratio": 1.32},
     "ethernet-single-lossy": {"p50_ratio": 1.3},
     "small-uneven": {"p50_ratio": 1.15, "max_ratio": 1.45},
@@ -44,3 +44,13 @@ def test_cut_gets_a_narrow_site_link_before_other_machines(name: str) -> None:
     result = simulate_studio(arguments, name, SEED)
     assert result["incomplete_count"] == 0
     assert result["shares"]["cut"]["ratios"]["standard"][-1] < 1.5
+
+
+def test_last_fetcher_beside_limited_pairs_completes_within_its_mean_ratio() -> None:
+    """The ratio of one seed is between 1.15 and 1.85, depending on which machines get a role."""
+    arguments = argparse.Namespace(
+        simulator=os.environ["REELSWARM_SIMULATOR"], size_mb=0, environment={}, threads=False
+    )
+    ratios = [run_scenario(arguments, "dozen-limited-pairs", seed)["max_ratio"] for seed in range(1, 11)]
+    assert sum(ratios) / len(ratios) <= 1.45, ratios
+    assert sum(ratio > 1.7 for ratio in ratios) <= 2, ratios

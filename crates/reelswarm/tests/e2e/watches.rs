@@ -293,7 +293,7 @@ fn watch_that_began_on_a_bare_mount_point_does_not_share_the_old_items_of_its_vo
     node.start_daemon_after(crate::harness::MOUNT_NAMESPACE_LAUNCHER, &script);
     wait_until(|| {
         let state = fs::read_to_string(node.data_directory.join(format!("watches/{rule_id}.state"))).unwrap();
-        state.contains("/exports").then_some(()).ok_or(state)
+        state.contains("other_volume").then_some(()).ok_or(state)
     });
     workspace.write_source("volume/z.mov", 100);
     wait_for_names(&node, &["z.mov"]);
