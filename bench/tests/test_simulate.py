@@ -46,11 +46,22 @@ def test_cut_gets_a_narrow_site_link_before_other_machines(name: str) -> None:
     assert result["shares"]["cut"]["ratios"]["standard"][-1] < 1.5
 
 
-def test_last_fetcher_beside_limited_pairs_completes_within_its_mean_ratio() -> None:
-    """The ratio of one seed is between 1.15 and 1.85, depending on which machines get a role."""
+def simulate_limited_pairs(seed: int) -> float:
     arguments = argparse.Namespace(
         simulator=os.environ["REELSWARM_SIMULATOR"], size_mb=0, environment={}, threads=False
     )
-    ratios = [run_scenario(arguments, "dozen-limited-pairs", seed)["max_ratio"] for seed in range(1, 11)]
+    result = run_scenario(arguments, "dozen-limited-pairs", seed)
+    assert result["incomplete_count"] == 0
+    return float(result["max_ratio"])
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue of the README")
+def test_last_fetcher_beside_limited_pairs_completes_within_its_ratio() -> None:
+    assert simulate_limited_pairs(SEED) <= 1.7
+
+
+def test_last_fetcher_beside_limited_pairs_completes_within_its_mean_ratio() -> None:
+    ratios = [simulate_limited_pairs(seed) for seed in range(1, 11)]
     assert sum(ratios) / len(ratios) <= 1.45, ratios
+    assert max(ratios) <= 1.9, ratios
     assert sum(ratio > 1.7 for ratio in ratios) <= 2, ratios
