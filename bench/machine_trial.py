@@ -1,16 +1,14 @@
 """One machine's part in a crowd on separate machines."""
 
 import math
-import re
-import subprocess
 from abc import ABC, abstractmethod
-from collections import Counter
 from contextlib import ExitStack
 from functools import partial
 
 from bench.api import request_json
 from bench.cluster import Cluster
 from bench.concurrency import Timeline, wait_until
+from bench.connections import ConnectionCounters
 from bench.dataset import evict_files, evict_from_page_cache, generate_previous_version, generate_source, load_source
 from bench.network import Host
 from bench.rendezvous import Rendezvous
@@ -46,8 +44,7 @@ class MachineTrial(ABC):
         self.relayed_bytes = 0
         self._digests: dict[str, str] = {}
         self._samples: list[Result] = []
-        # By local port, peer address and peer port. A closed connection keeps its last sampled count.
-        self._received_bytes: dict[tuple[str, str, str], int] = {}
+        self._connections = ConnectionCounters(host.address, swarm.hosts)
 
     @abstractmethod
     def prepare_node(self) -> None:
@@ -91,7 +88,7 @@ class MachineTrial(ABC):
         for name, completion_s in self.completions_s.items():
             if math.isfinite(completion_s) or (self.swarm.publishes_atomically and (self.directory / name).exists()):
                 self._digests[name] = load_source(self.directory / name).compute_digest()
-        received_bytes = sum(self._received_bytes.values()) - self._samples[0]["received_bytes"].total()
+        received_bytes = self._samples[-1]["received_bytes"].total() - self._samples[0]["received_bytes"].total()
         return usage | {
             "completions_s": self.completions_s,
             "saved_s": self.saved_s,
@@ -123,17 +120,9 @@ class MachineTrial(ABC):
             timeline.schedule_action(kill_at_s, partial(self.swarm.stop_daemon, self.host))
 
     def _record_samples(self, timeline: Timeline) -> None:
-        indices = {host.address: host.index for host in self.swarm.hosts}
         while True:
-            sockets = subprocess.check_output(["ss", "-HtinO", "src", self.host.address], text=True)
-            for port, address, peer_port, count in re.findall(
-                r":(\d+) +([\d.]+):(\d+) .*bytes_received:(\d+)", sockets
-            ):
-                self._received_bytes[port, address, peer_port] = int(count)
-            received_bytes: Counter[int] = Counter()
-            for (_, address, _), count in self._received_bytes.items():
-                if address in indices:
-                    received_bytes[indices[address]] += count
+            self._connections.sample_connections()
+            received_bytes = self._connections.sum_by_host("bytes_received")
             sample = {"time_s": timeline.get_elapsed_s(), "cpu_ticks": read_host_ticks()}
             self._samples.append({**sample, "received_bytes": received_bytes, "transfers": self.read_transfers()})
             timeline.sleep_for(SAMPLE_INTERVAL_S - timeline.get_elapsed_s() % SAMPLE_INTERVAL_S)

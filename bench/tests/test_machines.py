@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from bench.calibration import compute_links, plan_transfers, raise_links_to_observed
+from bench.connections import ConnectionCounters
 from bench.machine_scenarios import SITE_SIZES, plan_machines
 from bench.machine_trial import CUT_NAME, name_shares
 from bench.multi_machine import summarize_trial
@@ -77,3 +78,19 @@ def test_incomplete_fetcher_remains_in_the_ratios() -> None:
     results = build_results()
     results[PLAN.fetchers[0]]["completions_s"][CUT_NAME] = math.inf
     assert summarize_trial(PLAN, SIZE_BYTES, NOMINAL_LINKS, results)["max_ratio"] == math.inf
+
+
+def test_closed_connection_keeps_its_counters_and_other_hosts_are_ignored() -> None:
+    own_host, peer, *_ = hosts = Network(PLAN.sites).hosts
+    counters = ConnectionCounters(own_host.address, hosts)
+
+    def format_line(port: int, address: str, details: str) -> str:
+        return f"ESTAB 0 0 {own_host.address}:{port} {address}:7420 cubic rto:204 {details} segs_out:9\n"
+
+    counters.add_sample(format_line(1, peer.address, "bytes_received:5") + format_line(2, peer.address, "cwnd:10"))
+    counters.add_sample(
+        format_line(2, peer.address, "bytes_retrans:3 bytes_received:20")
+        + format_line(3, "192.0.2.1", "bytes_received:100")
+    )
+    assert counters.sum_by_host("bytes_received") == {peer.index: 25}
+    assert counters.sum_by_host("bytes_retrans") == {peer.index: 3}

@@ -15,6 +15,7 @@ import signal
 import socket
 import sys
 import time
+from collections import Counter
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -22,6 +23,7 @@ from pathlib import Path
 from bench.api import request_json
 from bench.cluster import Cluster
 from bench.concurrency import Timeline, wait_until
+from bench.connections import ConnectionCounters
 from bench.dataset import evict_from_page_cache, generate_source, load_source
 from bench.network import Host
 from bench.rendezvous import Rendezvous, serve_table
@@ -34,6 +36,9 @@ from bench.swarm import Swarm
 
 POLL_INTERVAL_S = 0.25
 SAMPLE_INTERVAL_S = 1
+TRAFFIC_INTERVAL_S = 5
+# Less than this in an interval is messages, not pieces.
+MIN_TRAFFIC_BYTES = 100_000
 # Spreads the joins, which one machine serves.
 JOIN_INTERVAL_S = 0.05
 LOG_TAIL_CHARACTERS = 3000
@@ -100,6 +105,8 @@ class Machine:
         self.record_path = self.directory / f"{arguments.trial}.json"
         # The first time of each, in seconds from the start of the trial.
         self.events: dict[str, float] = {}
+        # For each interval: its end, the MB from each sender, and the MB that this machine retransmitted.
+        self.traffic: list[Result] = []
         self._baseline_peers = ""
 
     def join_group(self) -> None:
@@ -153,11 +160,13 @@ class Machine:
                 timeline.schedule_action(self.studio.shares[0].start_s, partial(self._run_baseline, timeline, baseline))
             elif not self.is_baseline:
                 self._schedule_actions(timeline)
+            timeline.schedule_action(0, partial(self._record_traffic, timeline))
             samples = self._record_samples(
                 timeline, baseline.processes[self.host.index].pid if baseline else self._read_pid()
             )
             columns = {name: [sample[name] for sample in samples] for name in samples[0]}
-            self.record_path.with_suffix(".new").write_text(json.dumps({"events": self.events, "samples": columns}))
+            record = {"events": self.events, "samples": columns, "traffic": self.traffic}
+            self.record_path.with_suffix(".new").write_text(json.dumps(record))
             self.record_path.with_suffix(".new").rename(self.record_path)
             timeline.wait_for_actions(0)  # Raises the error of a failed share.
 
@@ -260,6 +269,27 @@ class Machine:
             with suppress(OSError):
                 return dict(request_json(self.cluster, self.host, "transfers"))
         return {}
+
+    def _record_traffic(self, timeline: Timeline) -> None:
+        connections = ConnectionCounters(self.host.address, self.hosts)
+        previous: tuple[Counter[int], int] | None = None
+        while True:
+            connections.sample_connections()
+            received = connections.sum_by_host("bytes_received")
+            retransmitted = connections.sum_by_host("bytes_retrans")
+            if previous:
+                increases = (received - previous[0]).items()
+                self.traffic.append(
+                    {
+                        "time_s": round(timeline.get_elapsed_s(), 1),
+                        "senders_mb": {
+                            node: round(count / 1e6, 1) for node, count in increases if count >= MIN_TRAFFIC_BYTES
+                        },
+                        "retransmitted_mb": round((retransmitted.total() - previous[1]) / 1e6, 1),
+                    }
+                )
+            previous = received, retransmitted.total()
+            timeline.sleep_for(TRAFFIC_INTERVAL_S)
 
     def _record_samples(self, timeline: Timeline, pid: int) -> list[Result]:
         interface, size_bytes = find_interface(self.host.address), self.studio.shares[0].size_bytes

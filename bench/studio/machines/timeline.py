@@ -13,7 +13,7 @@ from pathlib import Path
 
 from bench.report import Result, compute_percentiles
 from bench.studio.description import Studio
-from bench.studio.machines.step import build_trial_studio, format_file_name
+from bench.studio.machines.step import TRAFFIC_INTERVAL_S, build_trial_studio, format_file_name
 from bench.studio.routes import Routes
 from bench.studio.score import ShareOutcome, format_score, list_fetches, score_outcomes
 
@@ -144,6 +144,31 @@ class Trial:
         ]
         return [*rows, format_row(f"Copies sent by each of {len(relayed)} relays", relayed, 2)]
 
+    def sum_by_origin_mb(self, node: int, end_s: float) -> Counter[str]:
+        """Returns what `node` received from its own segment, from the rest of its site and from other sites."""
+        segments, labels = self.studio.list_node_sites(), self.studio.site_labels
+        totals: Counter[str] = Counter()
+        for interval in self.records[node]["traffic"]:
+            if interval["time_s"] <= end_s + TRAFFIC_INTERVAL_S:
+                for sender, size_mb in interval["senders_mb"].items():
+                    is_near, is_in_site = segments[int(sender)] == segments[node], labels[int(sender)] == labels[node]
+                    totals["segment" if is_near else "site" if is_in_site else "WAN"] += round(size_mb)
+        return totals
+
+    def format_segments(self) -> list[str]:
+        """The figures include the other files."""
+        rows = ["| Segment | Copies from its site | From other sites | Retransmitted, % |", "|---|---|---|---|"]
+        end_s, size_mb = max(self.completions_s.values()), self.cut.size_bytes / 1e6
+        for segment in range(len(self.studio.sites)):
+            nodes = [node for node in self.studio.list_site_nodes(segment) if node in self.records]
+            totals = sum((self.sum_by_origin_mb(node, end_s) for node in nodes), Counter[str]())
+            records = [self.records[node] for node in nodes]
+            retransmitted_mb = sum(interval["retransmitted_mb"] for record in records for interval in record["traffic"])
+            sent_mb = sum(compute_increase(record, "sent_mb", 0, math.inf) for record in records) or 1
+            cells = totals["site"] / size_mb, totals["WAN"] / size_mb, 100 * retransmitted_mb / sent_mb
+            rows.append(f"| {segment} | " + " | ".join(f"{cell:.1f}" for cell in cells) + " |")
+        return rows
+
     def format_last_machines(self) -> list[str]:
         lines = []
         for fetch in sorted(self.fetches, key=lambda fetch: -fetch["ratio"])[:LAST_MACHINE_COUNT]:
@@ -153,7 +178,9 @@ class Trial:
                 for title, value in self.compute_usage(node, self.completions_s[node]).items()
             )
             labels = f"{node} (segment {fetch['site']}, {fetch['class']}, {self.describe_role(node)})"
-            lines.append(f"- {labels}: {fetch['ratio']:.2f}; {usage}; {count_bottlenecks([self.records[node]])}")
+            origins = f"MB from {dict(self.sum_by_origin_mb(node, self.completions_s[node]))}"
+            bottlenecks = count_bottlenecks([self.records[node]])
+            lines.append(f"- {labels}: {fetch['ratio']:.2f}; {usage}; {origins}; {bottlenecks}")
         return lines
 
 
@@ -170,6 +197,7 @@ def main() -> int:
     trial = Trial(arguments.trial, studio, {record["index"]: record for record in records})
     counts = trial.count_failures()
     print(format_score(score_outcomes(studio, trial.outcomes)), counts, "", *trial.format_table(), sep="\n")
+    print("", *trial.format_segments(), sep="\n")
     bottlenecks = count_bottlenecks(trial.records[fetch["node"]] for fetch in trial.fetches)
     print(f"\nReported bottlenecks, %: {bottlenecks}\n\nThe last machines:", *trial.format_last_machines(), sep="\n")
     return int(any(count for name, count in counts.items() if name != "verified_count"))
