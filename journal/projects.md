@@ -98,7 +98,7 @@ before the automatic `Grant`. It now requires those keys before the next change,
 | [A restore took the project from a watch](bugs/projects/restore-revives-audience-of-watch.md) | Fixed |
 | [A restored sharer used the roster of its backup](bugs/projects/restored-sharer-uses-earlier-roster.md) | Fixed |
 | [A slow clock made a name select an earlier cut](bugs/projects/slow-clock-hides-later-cut.md) | Fixed |
-| [An earlier release gives a new version to the group](bugs/projects/earlier-release-replaces-project-file.md) | Open |
+| [An earlier release gives a new version to the group](bugs/projects/earlier-release-replaces-project-file.md) | Fixed |
 
 After the fixes, the fault test's `projects` with seed 7 had 47 faults, 51 project files and 60 fetches by outsiders, and no violation. A second reading of its checks:
 

@@ -24,8 +24,8 @@ const DESCRIPTION_BLOCK_BYTES: usize = 208;
 pub const MAX_PRIVATE_DESCRIPTION_BYTES: usize = 4 * DESCRIPTION_BLOCK_BYTES - TAG_BYTES;
 /// A scope cites at most this many changes. More exist only after three admins have changed a roster concurrently.
 pub(crate) const MAX_SCOPE_CHANGES: usize = 2;
-/// The wraps of the largest scope and description.
-const MAX_EXTENSION_WRAPS: usize = 12;
+/// The wraps of the largest scope and description, and the terminal link.
+const MAX_EXTENSION_WRAPS: usize = 13;
 /// What the extensions of a project file leave of [`MAX_FILE_RECORD_BYTES`].
 pub const MAX_PROJECT_RECORD_BYTES: usize = MAX_FILE_RECORD_BYTES - MAX_EXTENSION_WRAPS * DirectWrap::LENGTH;
 

@@ -3,12 +3,15 @@
 //!
 //! Every release accepts such a wrap and ignores it (invariant I15). A link describes the whole path from the first
 //! version, so it keeps its meaning when retractions compact the versions in between (I2).
+//!
+//! A project file ends with a terminal link, and has its own link before that. Releases that know no audiences read only
+//! the last wrap and cannot succeed its number, so they give no next version to the whole group.
 
 use reelswarm_crypto::{DeviceId, DirectWrap, FileId};
 use serde::{Deserialize, Serialize};
 
 use crate::payload::encode_value;
-use crate::{EntryKind, FileRef, VerifiedEntry};
+use crate::{Audience, EntryKind, FileRef, VerifiedEntry};
 
 /// As many as fit into one wrap.
 pub const LINKED_ANCESTOR_COUNT: usize = 16;
@@ -41,6 +44,11 @@ impl VersionLink {
         Self { first_ref: FileRef::new(file_id), number: 1_u32.to_be_bytes(), ancestors: Default::default() }
     }
 
+    /// The position of a file that no other can replace.
+    fn new_terminal(file_id: FileId) -> Self {
+        Self { number: u32::MAX.to_be_bytes(), ..Self::new_first(file_id) }
+    }
+
     pub fn number(&self) -> u32 {
         u32::from_be_bytes(self.number)
     }
@@ -58,10 +66,20 @@ impl VersionLink {
         (1..self.number()).rev().zip(self.ancestors)
     }
 
-    pub fn to_wrap(self) -> (DeviceId, DirectWrap) {
+    fn to_wrap(self) -> (DeviceId, DirectWrap) {
         let bytes = encode_value(&self).try_into().expect("the fields of a link have DirectWrap::LENGTH bytes");
         (LINK_RECIPIENT, DirectWrap::from_bytes(bytes))
     }
+}
+
+/// Returns the last wraps of an `Offer` or `Share` of `file_id`. `link` is `None` for a first version.
+pub(crate) fn wrap_links(
+    file_id: FileId,
+    audience: Audience,
+    link: Option<VersionLink>,
+) -> impl Iterator<Item = (DeviceId, DirectWrap)> {
+    let terminal_link = audience.project_id().map(|_| VersionLink::new_terminal(file_id));
+    link.into_iter().chain(terminal_link).map(VersionLink::to_wrap)
 }
 
 impl VerifiedEntry {
@@ -70,11 +88,24 @@ impl VerifiedEntry {
         self.read_version_link().map(|link| link.number())
     }
 
-    /// Decodes only the end of the payload.
+    /// As [`Self::read_version_number`], but returns what every release lists: `u32::MAX` for a project file.
+    pub fn read_listed_version_number(&self) -> Option<u32> {
+        self.decode_trailing_link(0).map(|link| link.number())
+    }
+
     pub(crate) fn read_version_link(&self) -> Option<VersionLink> {
+        let link = self.decode_trailing_link(0)?;
+        if link.number() == u32::MAX && self.read_project_id().is_some() {
+            return self.decode_trailing_link(1);
+        }
+        Some(link)
+    }
+
+    /// Decodes only the wrap that `skipped_count` further ones follow.
+    fn decode_trailing_link(&self, skipped_count: usize) -> Option<VersionLink> {
         let payload_bytes = matches!(self.kind(), EntryKind::Offer | EntryKind::Share).then(|| self.payload_bytes())?;
-        let (recipient, wrap): (DeviceId, DirectWrap) =
-            postcard::from_bytes(payload_bytes.last_chunk::<ENCODED_WRAP_BYTES>()?).ok()?;
+        let wrap_bytes = payload_bytes.rchunks_exact(ENCODED_WRAP_BYTES).nth(skipped_count)?;
+        let (recipient, wrap): (DeviceId, DirectWrap) = postcard::from_bytes(wrap_bytes).ok()?;
         let link: VersionLink = postcard::from_bytes((recipient == LINK_RECIPIENT).then_some(wrap.as_bytes())?).ok()?;
         (link.number() > 1).then_some(link)
     }

@@ -12,7 +12,7 @@ use crate::limits::{MAX_DIRECT_WRAPS, MAX_RETRACT_RANGES};
 use crate::payload::{FileDescription, Manifest, Payload, Retract, Wraps};
 use crate::project_files::{MAX_SCOPE_CHANGES, conceal_description, replace_with_placeholder};
 use crate::retractions::Retraction;
-use crate::version_link::VersionLink;
+use crate::version_link::{VersionLink, wrap_links};
 use crate::{
     Audience, AuthorError, FileState, Project, ProjectScope, ShareExtension, ShareRange, ShareRanges, VerifiedEntry,
     wrap_extensions,
@@ -38,7 +38,7 @@ impl Author<'_> {
         let sealed =
             audience.project_id().map(|_| conceal_description(&mut description, file_id, file_key)).transpose()?;
         let mut extensions = self.wrap_project_extensions(audience, sealed);
-        extensions.extend(link.map(VersionLink::to_wrap));
+        extensions.extend(wrap_links(file_id, audience, link));
         let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, audience, range, &extensions, rng)?;
         entries.push(self.sign_payload(&Payload::Offer { file_id, description, wraps })?);
         Ok(entries)
@@ -94,7 +94,7 @@ impl Author<'_> {
         }
         let mut extensions = wrap_record(file_key, record);
         extensions.extend(self.wrap_project_extensions(audience, sealed));
-        extensions.extend(offer.and_then(VerifiedEntry::read_version_link).map(VersionLink::to_wrap));
+        extensions.extend(wrap_links(file_id, audience, offer.and_then(VerifiedEntry::read_version_link)));
         let (mut entries, wraps) =
             self.wrap_file_key(file_id, file_key, audience, file_id.share_number().into(), &extensions, rng)?;
         entries.push(self.sign_payload(&Payload::Share { file_id, description, manifest, wraps })?);

@@ -181,7 +181,8 @@ fn largest_description_and_record_fit_beside_a_version_link() {
         group.publish_unchecked(ADMIN, Payload::Project(ProjectChange::Update { project_id, parent_ids, action }));
     }
     group.sync_all();
-    let replaced_id = Some(group.share_in_project(ANA, project_id).unwrap());
+    let first_id = group.share_in_project(ANA, project_id).unwrap();
+    let replaced_id = Some(first_id);
     let (file_id, file_key) = group.allocate_file(ANA);
     let mut offer = |name_bytes| {
         let description = FileDescription { tags: vec![], ..describe_file(&"n".repeat(name_bytes)) };
@@ -198,5 +199,8 @@ fn largest_description_and_record_fit_beside_a_version_link() {
         group.publish(ANA, |author, rng| author.share_file(file_id, &file_key, description, manifest, &record, rng));
     let share = entries.unwrap().pop().unwrap();
     assert_eq!((share.read_version_number(), share.read_project_id()), (Some(2), Some(project_id)));
+    assert_eq!(share.read_listed_version_number(), Some(u32::MAX));
+    let (_, first_share) = group.nodes[ANA].log.get_describing_entry(first_id).unwrap();
+    assert_eq!((first_share.read_version_number(), first_share.read_listed_version_number()), (None, Some(u32::MAX)));
     assert_eq!(share.open_file_record(&file_key).unwrap().unwrap(), record);
 }

@@ -60,6 +60,7 @@ mod tests {
             tags: Vec::new(),
             shared_at: 0,
             version_number: None,
+            project_version_number: None,
             project_id: None,
             project: None,
             private_name: None,

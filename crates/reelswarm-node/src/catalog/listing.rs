@@ -77,7 +77,8 @@ impl FileSelection {
                 is_directory: file.kind == ShareKind::Directory,
                 tags: file.tags.iter().map(|&tag| tag.to_owned()).collect(),
                 shared_at: file.shared_at_unix_seconds,
-                version_number: entry.read_version_number(),
+                version_number: entry.read_listed_version_number(),
+                project_version_number: project_id.and_then(|_| entry.read_version_number()),
             }
         })
     }

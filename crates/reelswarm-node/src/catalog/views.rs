@@ -23,6 +23,9 @@ pub struct FileSummary {
     /// Present if the file was shared as the next version of another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version_number: Option<u32>,
+    /// Takes the place of `version_number` for a project file, where that is the placeholder `u32::MAX`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project_version_number: Option<u32>,
     /// Present if only a project gets the key. `name` is then a placeholder, and `tags` is empty.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub project_id: Option<ProjectId>,

@@ -186,6 +186,7 @@ function renderResults() {
 function renderFile(file) {
   const unsavedShare = state.shares.find((share) => share.file_id === file.file_id && share.state !== "saved");
   const access = getAccess(file);
+  const versionNumber = file.project_id ? file.project_version_number : file.version_number;
   return [
     createElement(
       "span.inline.file-name",
@@ -194,7 +195,7 @@ function renderFile(file) {
       createName(file.name, file.project_id && !file.private_name ? "span.muted" : "span"),
       file.project_id && createElement("span.badge.project.truncated", {}, file.project ?? "unconfirmed project"),
       unsavedShare && createBadge(unsavedShare.state),
-      file.version_number && createBadge(`version ${file.version_number}`),
+      versionNumber && createBadge(`version ${versionNumber}`),
       scopeSelect.value === "held" && access?.has_output === false && createBadge("sealed copy"),
       file.is_conflicted && createBadge("conflicted"),
       file.is_unconfirmed && createBadge("unconfirmed"),
