@@ -180,6 +180,13 @@ fn restarted_daemon_serves_more_seeded_files_than_its_descriptor_limit() {
     let bodies: Vec<_> = shares.iter().zip(&names).map(build_body).collect();
     send_requests(&fetcher, "POST /v1/fetch", &bodies);
     names.iter().for_each(|name| workspace.assert_equal_files(&format!("outputs/{name}"), name));
+    // Neither daemon is idle until the fetcher has pinned every file. Each step of that work has its own timeout.
+    let get_pinned_bytes = |status: &Value| status["pinned_bytes"].as_u64().unwrap();
+    let stored_bytes = get_pinned_bytes(&seeder.run_json(&["status"]));
+    assert!(stored_bytes >= 100 * SEEDED_FILE_COUNT as u64, "{stored_bytes}");
+    for tenth in 1..=10 {
+        fetcher.wait_for_json(&["status"], |status| get_pinned_bytes(status) >= stored_bytes * tenth / 10);
+    }
     [&seeder, &fetcher].into_iter().for_each(wait_until_idle);
 }
 

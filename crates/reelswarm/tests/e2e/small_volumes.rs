@@ -90,8 +90,12 @@ fn only_workstation_of_a_site_keeps_its_reserve_and_hands_pins_over() {
     let volume = move_to_small_volume(&workspace, &mut carol);
     let file_ids: Vec<_> =
         (0..10).map(|index| save_new_file(&workspace, &alice, &format!("{index}.mov"), 10 * MIB)).collect();
-    let pinned_bytes = carol.run_json(&["status"])["pinned_bytes"].as_u64().unwrap() as usize;
-    assert!((30 * MIB..=70 * MIB).contains(&pinned_bytes), "{pinned_bytes}");
+    // Each file is saved in its sharer's site, and reaches the other site at least 10 s later.
+    let pinned_bytes = wait_until(|| {
+        let pinned_bytes = carol.run_json(&["status"])["pinned_bytes"].as_u64().unwrap() as usize;
+        (pinned_bytes >= 70 * MIB).then_some(pinned_bytes).ok_or(format!("{pinned_bytes} bytes are pinned"))
+    });
+    assert_eq!(pinned_bytes, 70 * MIB);
 
     fs::write(format!("{volume}/filler"), vec![1; get_free_bytes(&volume) - 5 * MIB]).unwrap();
     wait_until(|| (get_free_bytes(&volume) >= 20 * MIB).then_some(()).ok_or("the reserve is not free".to_owned()));
