@@ -41,6 +41,24 @@ def test_fleet_lists_silent_devices_first_and_no_state_of_a_stopped_daemon(group
     expect(page.get_by_role("heading", name="1 unreachable")).to_be_hidden()
 
 
+def test_gateway_and_device_that_accepts_no_connection_are_labelled(group: Group, page: Page) -> None:
+    alice = group.start_node("alice", config='gateway = true\nadvertise = "127.0.0.1"')
+    wait_until(lambda: alice.run_json("devices")["devices"][0]["access"] == "gateway")
+    open_page(page, alice)
+    press_keys(page, "5")
+    expect(page.locator("#device-status")).to_contain_text("Gateway, forwarding 0 connections")
+    expect(get_device_rows(page)).to_contain_text([" · gateway · "])
+
+    status = alice.run_json("status")
+    status["connectivity"] |= {"access": "indirect", "broker_ids": ["0a" * 32, "0b" * 32]}
+    devices = build_devices(1, state=["healthy"], access=["indirect"], problems=[[]], free_bytes=[None])
+    page.route("**/v1/status?*", lambda route: route.fulfill(json=status))
+    page.route("**/v1/devices?*", lambda route: route.fulfill(json={"devices": devices}))
+    page.get_by_role("button", name="Refresh").click()
+    expect(page.locator("#device-status")).to_contain_text("Accepts no connection; reached through 2 devices")
+    expect(get_device_rows(page)).to_contain_text([" · accepts no connection"])
+
+
 def test_fleet_of_2000_devices_is_counted_and_searchable(group: Group, page: Page) -> None:
     states, problems = ["unhealthy", "healthy"], [["failing jobs: 2"], []]
     devices = build_devices(2000, state=states, problems=problems, free_bytes=[5e11], version=["0.4.0"])

@@ -1,6 +1,7 @@
 //! The state of every current device, as it reports that itself.
 
 use reelswarm_crypto::DeviceId;
+use reelswarm_log::InboundAccess;
 use reelswarm_proto::version::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ pub struct DeviceHealth {
     #[serde(flatten)]
     pub device: NamedDevice,
     pub state: DeviceState,
+    /// As the device has published it.
+    pub access: InboundAccess,
     /// As of `last_seen_at`.
     pub version: Option<String>,
     /// The latest contact with this device, in seconds since the Unix epoch.
@@ -59,7 +62,8 @@ impl Fleet {
         let contacts = devices.iter().filter_map(|&NamedDevice { device_id, .. }| {
             Some((device_id, self.get_last_contact(device_id, get_report(device_id))?))
         });
-        let contacts = self.0.last_contacts.merge_contacts(contacts.collect(), self.0.replica.get_group_view());
+        let group = self.0.replica.get_group_view();
+        let contacts = self.0.last_contacts.merge_contacts(contacts.collect(), group.clone());
         let describe_device = |device: NamedDevice| {
             let (state, free_bytes, problems) = match get_report(device.device_id) {
                 _ if !answered_ids.contains(&device.device_id) => (DeviceState::Unreachable, None, Vec::new()),
@@ -69,7 +73,8 @@ impl Fleet {
             };
             let contact = contacts.get(&device.device_id);
             let (version, last_seen_at) = contact.map(|contact| (contact.version.clone(), contact.seen_at)).unzip();
-            DeviceHealth { device, state, version: version.flatten(), last_seen_at, free_bytes, problems }
+            let access = group.get_access(device.device_id);
+            DeviceHealth { device, state, access, version: version.flatten(), last_seen_at, free_bytes, problems }
         };
         let mut devices = Vec::from_iter(devices.into_iter().map(describe_device));
         devices.sort_by(|left, right| (left.state, &left.device).cmp(&(right.state, &right.device)));

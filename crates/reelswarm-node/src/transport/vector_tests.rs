@@ -1,11 +1,14 @@
 //! Checks the encoding of every message against `docs/formats/wire-vectors.jsonl`.
 
 use reelswarm_crypto::Signature;
+use reelswarm_proto::connectivity::ConnectivityMessage;
 use reelswarm_proto::replica::ControlMessage;
 use reelswarm_proto::swarm::{PieceHeader, SwarmMessage};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
+use super::forwarding::ForwardingReply;
 use super::frame::{FRAME_HEADER_BYTES, FrameKind, encode_frame_header};
 use super::handshake::{Hello, HelloReply};
 use crate::admission::Token;
@@ -28,6 +31,18 @@ impl Vector {
         self.check_message(&message, [&encode_frame_header(kind, payload.len()).unwrap()[..], &payload].concat());
     }
 
+    fn check_connectivity_message(&self) {
+        let frame = hex::decode(&self.hex).unwrap();
+        let message = ConnectivityMessage::from_bytes(&frame[FRAME_HEADER_BYTES..]).expect(&self.hex);
+        let payload = message.to_bytes();
+        let encoding = [&encode_frame_header(FrameKind::Control, payload.len()).unwrap()[..], &payload].concat();
+        match message {
+            // It has a prefix of its own, and so is no variant of the encoded enum.
+            ConnectivityMessage::Callback(nonce) => self.check_message(&json!({ "Callback": nonce }), encoding),
+            message => self.check_message(&message, encoding),
+        }
+    }
+
     fn check_record<R: Record>(&self) {
         let record = R::decode(&hex::decode(&self.hex).unwrap()).expect(&self.hex);
         self.check_message(&record, record.encode());
@@ -46,6 +61,8 @@ fn messages_match_the_specification_vectors() {
         match vector.r#type.as_str() {
             "hello" => vector.check_frame::<(u16, Hello)>(FrameKind::Handshake),
             "hello-reply" => vector.check_frame::<(u16, HelloReply)>(FrameKind::Handshake),
+            "forwarding-reply" => vector.check_frame::<(u16, ForwardingReply)>(FrameKind::Handshake),
+            "connectivity" => vector.check_connectivity_message(),
             "control" => vector.check_frame::<ControlMessage>(FrameKind::Control),
             "swarm" => vector.check_frame::<SwarmMessage>(FrameKind::Swarm),
             "piece-header" => vector.check_frame::<(PieceHeader, Signature)>(FrameKind::PieceHeader),

@@ -31,12 +31,13 @@ fn render_devices(reply: &DeviceList) -> String {
             health.device.member.clone(),
             health.device.site.clone(),
             format_variant(health.state),
+            format_variant(health.access),
             health.version.clone().unwrap_or_default(),
             health.last_seen_at.map(format_timestamp).unwrap_or_default(),
             health.free_bytes.map(format_size).unwrap_or_default(),
             health.problems.join("; "),
         ]
     });
-    let headings = ["DEVICE", "NAME", "MEMBER", "SITE", "STATE", "VERSION", "LAST SEEN", "FREE", "PROBLEMS"];
+    let headings = ["DEVICE", "NAME", "MEMBER", "SITE", "STATE", "ACCESS", "VERSION", "LAST SEEN", "FREE", "PROBLEMS"];
     render_table(headings, rows, "Every device is healthy.")
 }

@@ -10,6 +10,8 @@ import { createDeviceList } from "./device-list.js";
 const RELOAD_INTERVAL_MS = 30_000;
 /** Older states are not shown again when the view reopens. */
 const MAX_AGE_MS = 2 * RELOAD_INTERVAL_MS;
+/** Most devices are `direct`, which has no label. */
+const ACCESS_LABELS = { indirect: "accepts no connection", gateway: "gateway" };
 
 const { element: listElement, filterInput, showDevices } = createDeviceList(describeDevice);
 const subtitle = createHint("Each device reports its own state.");
@@ -26,10 +28,15 @@ function refreshView() {
   if (Date.now() > loadTimeMs + RELOAD_INTERVAL_MS) loadDevices();
 }
 
-function describeDevice({ state, version, last_seen_at, free_bytes, problems }) {
+function describeDevice({ state, access, version, last_seen_at, free_bytes, problems }) {
   const lastSeen = last_seen_at ? `last seen ${formatTime(last_seen_at)}` : "not seen by this device";
   return {
-    properties: [version, free_bytes !== null && `${formatSize(free_bytes)} free`, state === "unreachable" && lastSeen],
+    properties: [
+      ACCESS_LABELS[access],
+      version,
+      free_bytes !== null && `${formatSize(free_bytes)} free`,
+      state === "unreachable" && lastSeen,
+    ],
     details: problems.map((problem) => createElement("p.form-error", {}, capitalizeText(problem))),
   };
 }
