@@ -7,3 +7,55 @@
    behind the same uplinks they are one, and one host cannot carry 400 fetchers at 100 to 500 Mbit/s.
 2. Is a second transfer, with remembered zones, faster than the first?
 3. Has the [flat run](full-size-run.md) of 400 fetchers at 200 Mbit/s gained or lost since `8964bde`?
+
+## Method
+
+`bench.studio.machines.step` with `machines-500`, at `d7e7a08e`, three trials in one group, each run once. Three sites are 65 to 135 ms apart. The first has four segments of 63
+machines, and the others two of 62. Each pair of segments of a site has 500 Mbit/s. Standard machines have one core and 100 Mbit/s. 48 have three cores and 500 Mbit/s, the sharer among them,
+and 24 have disks of 8 MiB/s in each direction. Ten other shares run, 10 to 15 machines are killed, and 15 to 22 are frozen. Links are tunnels with an MTU of 60,000 that use the machines' cores,
+and other tenants took 12 to 14% of the median machine's processor time, and up to 60%. All 1,245 outputs that appeared matched their sources, and no daemon crashed.
+
+**The limit** for 2.4 GB is one copy at the machine's own rate, times 1.04 for TCP: 200 s for a standard machine and 40 s for a fast one. A slow disk needs 287 s.
+
+## Where the time went at `d7e7a08e`
+
+| Class (count) | Trial | Verified output, s: 50% / 90% / last | Over the bound | Downlink; uplink busy, % | Daemon; stolen, % of the cores | Disk busy, % |
+|---|---|---|---|---|---|---|
+| Standard (322) | First | 220 / 234 / 260 | 1.10 / 1.17 / 1.30 | 90; 76 | 8; 14 | 1.5 |
+| (312) | Second | 216 / 228 / 271 | 1.08 / 1.14 / 1.36 | | | |
+| Fast (36) | First | 56 / 66 / 66 | 1.39 / 1.65 / 1.65 | 72; 76 | 12; 20 | 6.5 |
+| (39) | Second | 53 / 58 / 61 | 1.32 / 1.44 / 1.54 | | | |
+| Frozen (15), less that time | First | | 1.08 / 1.16 / 1.30 | | | |
+| (22) | Second | | 1.05 / 1.09 / 1.14 | | | |
+| Slow disk (20) | First | None before the limit was lifted at 383 s | Above 1.33 | 51; 17 | 6; 15 | |
+
+The last three columns are medians up to the class's 90%. Every first piece arrived within 2.3 s, and every output within 0.4 s of the last piece, except on slow disks.
+The second trial ended before a slow disk could finish.
+
+### Why the last ones were last
+
+- **The large site learned only half of each zone.** 10 to 15 copies entered each of its segments, and 7 to 14 in the second trial, against 1.2 to 3.2 in the other sites. About half of a segment stayed
+  in one mixed zone with members of two other segments, and took half of its bytes from them. The other half had a correct zone, but was slower (10 against 11 MB/s), because it had no spare uplink and also supplied the first half.
+
+  | Standard machines, first trial: median; last | Under 35% stolen | Over 35% |
+  |---|---|---|
+  | The large site | 1.13; 1.27 | 1.20; 1.30 |
+  | The two other sites | 1.06; 1.13 | 1.11; 1.22 |
+
+- **Fast machines were not short of a source.** The sharer sent its one copy in 41 s, all to fast machines, and retransmitted a further 25 to 35%. Each fast machine nevertheless progressed at 48 of 60 MB/s throughout, with its uplink
+  75 to 85% busy. The fall in distant sites that [120 machines](studio-on-separate-machines.md) showed is gone.
+- **Slow disks alternated between reading and writing.** While the read-back ran at the disk's rate, each write waited for it, and the machine received 0.3 MB/s for 30 to 60 s. While writes ran, each sync covered a larger
+  backlog, and the read-back waited. One machine had 880 MB left to read at its last write.
+- **Other shares** were `saved` after 2.7 times their bound at the median. The two worst, at up to 25, had started before the cut and ended with it. Their fetches mostly waited for the cut, which has the higher priority.
+
+## The flat run
+
+8 GB at 200 Mbit/s, with ten other shares, without switch limits, fast machines, slow disks or faults. The limit is 320 s at the nominal rate. It has three sites instead of six, and the group remembered the zones of the earlier trials.
+
+| Over the nominal limit | 50% | 90% | 99% | Last | Median CPU s/GB; RSS, MB | Stolen, %: median; most | Other shares' `saved`: median; worst |
+|---|---|---|---|---|---|---|---|
+| [`8964bde`](full-size-run.md), on other machines | 1.096 | 1.115 | 1.197 | 1.213 | 4.7; 79 | 5; 44 | 3.1; three unfinished |
+| `d7e7a08e` | 1.078 | 1.121 | 1.228 | 1.288 | 6.0; 135 | 13; 61 | 1.1; 1.7 |
+
+**The tail of 53 s is processor time.** Each of the last 15 machines had its only core 74 to 95% busy: 9 to 22% for the daemon, 18 to 61% for other tenants, and the rest for the tunnel and the sampler.
+The last of the 229 machines that lost under 15% had 1.12. The other shares now meet their target.
