@@ -7,6 +7,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 - [Where the time goes at `8964bde`](full-size-run.md)
 - [A studio on separate machines](studio-on-separate-machines.md)
+- [A studio of 500 machines](studio-of-500-machines.md)
 - [Measuring a crowd on a studio's network](studio-instruments.md)
 - [The crowd scheduler](crowd-scheduler.md)
 - [One scheduler for each device](device-scheduler.md)
