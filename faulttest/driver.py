@@ -25,7 +25,7 @@ from faulttest.recovery import Recovery
 from faulttest.schedule import OPERATIONS, Fault, Round, plan_rounds
 from faulttest.settings import PERMANENT_NODE_COUNT
 from faulttest.site_changes import audit_sites, change_sites
-from faulttest.watches import Exporter
+from faulttest.watches import Exporter, TreeExporter
 from faulttest.workload import Workload
 
 # An old disk is a backup from this many rounds before the round that restores it.
@@ -99,9 +99,13 @@ class RandomDriver(RoundDriver):
         earlier_files = group.catalog.list_live_files("saved")
         jobs = create_job_observers(group, plan, self._seed)
         crowd = CrowdRunner(group, self._workload, plan.crowd)
-        exporter = Exporter(group, self._workload, group.machines[plan.exporter])
-        self._run_load_and_faults(plan, jobs, crowd, exporter)
-        exporter.wait_for_shares()
+        exporters = {
+            name: create_exporter(group, self._workload, group.machines[plan.exporter])
+            for name, create_exporter in [("exports", Exporter), ("tree-exports", TreeExporter)]
+        }
+        self._run_load_and_faults(plan, jobs, crowd, exporters)
+        for exporter in exporters.values():
+            exporter.wait_for_shares()
         self._recovery.measure_convergence("export")
         self._recovery.restore_group()
         audit_sites(group)
@@ -125,7 +129,7 @@ class RandomDriver(RoundDriver):
         map_concurrently(JobObserver.inspect_directories, jobs.values(), 2)
 
     def _run_load_and_faults(
-        self, plan: Round, jobs: dict[Node, JobObserver], crowd: CrowdRunner, exporter: Exporter
+        self, plan: Round, jobs: dict[Node, JobObserver], crowd: CrowdRunner, exporters: dict[str, Exporter]
     ) -> None:
         seed = f"{self._seed}/{plan.index}"
         with start_load(self._group, self._workload, self._nodes_by_activity, plan.node_faults, seed) as load:
@@ -140,7 +144,8 @@ class RandomDriver(RoundDriver):
                     partial(run_delivery_client, self._group, self._workload, node, plan.index, delivery_rng),
                 ):
                     load.start_task(partial(run_client, self._nodes_by_activity.index(node) + 1, load.stop_event))
-            load.start_task(partial(exporter.write_exports, random.Random(f"{seed}/exports"), load.stop_event))
+            for name, exporter in exporters.items():
+                load.start_task(partial(exporter.write_exports, random.Random(f"{seed}/{name}"), load.stop_event))
             self._start_further_clients(load, seed)
             for admin in self._group.machines[:PERMANENT_NODE_COUNT]:
                 rng = random.Random(f"{seed}/sites/{admin.index}")

@@ -16,6 +16,8 @@ from pathlib import Path
 from typing import Any
 
 HISTORY_FILE_NAME = "history.jsonl.xz"
+# The first directory in the name of each export of a recursive watch, which has three components.
+TREE_NAME = "tree"
 # The content description of a path that does not exist.
 ABSENT = "absent"
 # Starts the name of the directory in which a daemon stages an output, beside its path.
@@ -125,6 +127,11 @@ def get_member_name(device: str) -> str:
 
 def get_public_name(file_id: str, name: str, project: str) -> str:
     return f"project-file-{file_id[:12]}" if project else name
+
+
+def derive_output_path(subscription: Call, name: str) -> str:
+    """Returns the path of the first output with `name` for a `subscribe` call."""
+    return f"{subscription.operand}/{name if '--preserve-paths' in subscription.arguments else name.replace('/', '_')}"
 
 
 def is_subscribed(subscription: Call, name: str, tag: str, sharer: str) -> bool:

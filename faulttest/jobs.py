@@ -9,7 +9,7 @@ from bench.concurrency import map_concurrently
 from faulttest.catalog import SharedFile
 from faulttest.content import delete_path
 from faulttest.group import Group
-from faulttest.history import Call, Phase, is_subscribed
+from faulttest.history import TREE_NAME, Call, Phase, derive_output_path, is_subscribed
 from faulttest.node import Node
 from faulttest.outputs import describe_content
 from faulttest.recovery import REPAIR_TIMEOUT_S, poll_until
@@ -48,6 +48,7 @@ class JobObserver:
         filters = [("--tag", rng.choice(TAGS)), ("--pattern", f"*{rng.randrange(10)}.mov"), ("--sharer", sharer)]
         self._add_subscription("incoming", *rng.choice(filters))
         self._add_subscription("inbox", "--tag", get_inbox_tag(self._plan.index, self._node.member), "--addressed")
+        self._add_subscription("show", "--pattern", f"{TREE_NAME}/*", "--preserve-paths")
         if self._node.index in self._plan.crowd.subscribers:
             directory = self._add_subscription("crowd", "--tag", CROWD_TAG)
             if rng.random() < 0.25:
@@ -98,12 +99,16 @@ class JobObserver:
 
     def inspect_directories(self) -> None:
         """Records and deletes every output. No job may be running."""
-        paths = list(self._root.glob("*/*"))
+        paths = self._list_outputs()
         contents = {str(path): self._describe_output(path) for path in paths}
         details = {"root": str(self._root), "contents": contents, "existing": self._existing_contents}
         self._history.record_event("job_directory", self._node.index, None, mtimes=_read_mtimes(paths), **details)
         delete_path(self._root)
         sync_path(self._root.parent)
+
+    def _list_outputs(self) -> list[Path]:
+        flat_paths = [path for path in self._root.glob("*/*") if path != self._root / "show" / TREE_NAME]
+        return [*flat_paths, *self._root.glob(f"show/{TREE_NAME}/*/*")]
 
     def _describe_output(self, path: Path) -> str:
         return describe_content(self._node, path, has_root_mtime=path.parent.name == "queued")
@@ -123,15 +128,15 @@ class JobObserver:
 
     def _has_all_subscribed_files(self, jobs: list[Job]) -> bool:
         """A file counts once it has a job or an output, since the queue forgets the oldest completed jobs."""
-        queued = {(str(Path(job["path"]).parent), job["file_id"]) for job in jobs}
-        paths = {str(path) for path in self._root.glob("*/*")} | self._deleted_paths
+        queued = {(job.get("root_directory", str(Path(job["path"]).parent)), job["file_id"]) for job in jobs}
+        paths = {str(path) for path in self._list_outputs()} | self._deleted_paths
         files = self._group.catalog.list_files()[self._first_file_index :]
         if any(file.project for file in files):
             listed_files = self._node.run_command("list", phase=Phase.RESOLVE).reply.get("files", [])
             readable_ids = {file["file_id"] for file in listed_files if "private_name" in file}
             files = [file for file in files if not file.project or file.file_id in readable_ids]
         return all(
-            (rule.operand, file.file_id) in queued or f"{rule.operand}/{file.name}" in paths
+            (rule.operand, file.file_id) in queued or derive_output_path(rule, file.name) in paths
             for file in files
             if file.is_live and file.state == "saved" and file.sharer != self._damaged_device
             for rule in self._subscriptions

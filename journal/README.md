@@ -89,6 +89,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Driving the replica inside the daemon](control-driver.md)
 - [The local API and the job queue](local-api.md)
 - [Subscriptions, watches and the audit record](subscriptions-and-watches.md)
+- [Trees](trees.md)
 - [Versions, and the group's health](versions-and-fleet-health.md)
 - [Names and health of 2,000 devices](device-health.md)
 - [Sending a cut by name, and knowing who has it](delivery-by-name.md)

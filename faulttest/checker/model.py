@@ -8,7 +8,15 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from faulttest.history import Call, Event, Phase, are_replies_identical, get_member_name, is_subscribed
+from faulttest.history import (
+    Call,
+    Event,
+    Phase,
+    are_replies_identical,
+    derive_output_path,
+    get_member_name,
+    is_subscribed,
+)
 from faulttest.settings import GRACE_PERIOD_S
 
 # A subscription adds the time of the share to a name that is taken.
@@ -388,7 +396,7 @@ class Model:
             if request.end < share.call.start < end and is_subscribed(
                 request, share.name, share.tag, share.call.device
             ):
-                yield file_id, f"{request.operand}/{share.name}"
+                yield file_id, derive_output_path(request, share.name)
 
     def _index_convergences(self) -> list[Convergence]:
         sweeps: dict[int, list[Call]] = defaultdict(list)

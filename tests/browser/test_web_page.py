@@ -352,6 +352,32 @@ def test_watched_export_arrives_through_a_subscription(group: Group, page: Page,
     expect(page.get_by_text("No subscriptions")).to_be_visible()
 
 
+def test_tree_arrives_with_its_paths_and_is_filtered_by_directory(group: Group, page: Page, tmp_path: Path) -> None:
+    for name, button_name, option, title in [
+        ("alice", "Watch directory…", "Recursive", "at any depth"),
+        ("bob", "New subscription…", "Preserve paths", "keep its path"),
+    ]:
+        (tmp_path / f"{name}-show").mkdir()
+        open_page(page, group.start_node(name))
+        press_keys(page, "3")
+        click_button(page, button_name)
+        replace_text(page, str(tmp_path / f"{name}-show"))
+        page.get_by_label(option).check()
+        if name == "alice":
+            page.get_by_label("Quiet period").fill("1 s")
+        submit_dialog(page)
+        expect(page.get_by_role("group", name=title)).to_be_visible()
+
+    for name in ["day1/a.bin", "day10/a.bin", "old/day1/a.bin"]:
+        (tmp_path / "alice-show" / name).parent.mkdir(parents=True)
+        (tmp_path / "alice-show" / name).write_text(name)
+        wait_until((tmp_path / "bob-show" / name).exists)
+        assert (tmp_path / "bob-show" / name).read_text() == name
+    press_keys(page, "1")
+    page.get_by_label("Search files").fill("day1/")
+    expect(page.locator("#file-count")).to_have_text("1 matching file")
+
+
 def test_restarted_device_shows_its_local_view_and_interrupted_share(group: Group, page: Page, tmp_path: Path) -> None:
     alice = group.start_node("alice")
     group.start_node("bob").kill_daemon()

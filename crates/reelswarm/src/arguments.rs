@@ -475,6 +475,9 @@ pub struct ListArguments {
     /// Only names that contain every word, ignoring case and Unicode normalization
     #[arg(value_name = "WORD")]
     pub words: Vec<String>,
+    /// Only this name and the names below it, such as 'ep104/day1'
+    #[arg(long, value_name = "PATH")]
+    pub prefix: Option<String>,
     /// Only files that this member shared
     #[arg(long, value_name = "MEMBER")]
     pub sharer: Option<String>,

@@ -16,11 +16,12 @@ use reelswarm_store::{IoContext, Result, is_system_path, open_for_reading, scan_
 use reelswarm_sys::LeaseOutcome;
 
 use self::reader::MediaReader;
-pub use self::sequence::FrameSequence;
+pub use self::sequence::{FrameSequence, group_frames};
 
 /// Programs rename files with these extensions when they have finished.
 const TEMPORARY_EXTENSIONS: &[&str] = &["tmp", "part", "partial", "crdownload", "download"];
 const CONTAINER_EXTENSIONS: &[&str] = &["aif", "aiff", "avi", "m4a", "m4v", "mkv", "mov", "mp4", "mxf", "wav", "webm"];
+const VIDEO_EXTENSIONS: &[&str] = &["avi", "braw", "crm", "m4v", "mkv", "mov", "mp4", "mts", "mxf", "r3d", "webm"];
 const FRAME_EXTENSIONS: &[&str] =
     &["ari", "cin", "dng", "dpx", "exr", "j2c", "j2k", "jp2", "jpeg", "jpg", "png", "tga", "tif", "tiff"];
 /// The playlists of HLS and DASH.
@@ -39,6 +40,10 @@ pub enum ExportState {
 
 pub fn has_temporary_name(path: &Path) -> bool {
     has_extension(path, TEMPORARY_EXTENSIONS)
+}
+
+pub fn has_video_name(path: &Path) -> bool {
+    has_extension(path, VIDEO_EXTENSIONS)
 }
 
 /// rsync writes `.NAME.EXTENSION.XXXXXX` with six random letters and digits. A word or a number is not taken for those.
@@ -61,6 +66,19 @@ pub fn inspect_export(path: &Path) -> Result<ExportState> {
     }
     let file_paths =
         if root.is_dir() { list_regular_files(&root)?.into_iter().map(|(path, _)| path).collect() } else { vec![root] };
+    inspect_files(file_paths)
+}
+
+/// Inspects the frames of one sequence, without the other files of their directory.
+pub fn inspect_frames(paths: Vec<PathBuf>) -> Result<(ExportState, Option<FrameSequence>)> {
+    let read_time = |path: &PathBuf| {
+        Ok((path.clone(), path.metadata().and_then(|file| file.modified()).add_context("inspect", path)?))
+    };
+    let files = paths.iter().map(read_time).collect::<Result<Vec<_>>>()?;
+    Ok((inspect_files(paths)?, sequence::select_latest_sequence(&files)))
+}
+
+fn inspect_files(file_paths: Vec<PathBuf>) -> Result<ExportState> {
     if let Some(frame_path) = sequence::find_missing_frame(&file_paths) {
         return Ok(ExportState::MissingFrame(frame_path));
     }

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use super::{FRAME_EXTENSIONS, has_extension};
+use super::{FRAME_EXTENSIONS, has_extension, has_video_name};
 
 /// Animation is rendered on twos or threes. Images whose numbers are all further apart are stills, not a sequence.
 const MAX_FRAME_STEP: u64 = 3;
@@ -37,6 +37,37 @@ pub(super) fn select_latest_sequence(files: &[(PathBuf, SystemTime)]) -> Option<
         Vec::from_iter(times.windows(2).map(|pair| pair[1].duration_since(pair[0]).unwrap_or_default()));
     frame_intervals.sort_unstable();
     Some(FrameSequence { modified_at: *times.last()?, frame_intervals })
+}
+
+/// Splits the files of one directory into frame sequences, each sorted by path, and other files. Photographs, the versions of a still, and
+/// thumbnails that have the stem of a video are not frames. A single numbered image may be a first frame.
+pub fn group_frames(paths: Vec<PathBuf>) -> (Vec<Vec<PathBuf>>, Vec<PathBuf>) {
+    let video_stems =
+        BTreeSet::from_iter(paths.iter().filter(|path| has_video_name(path)).map(|path| path.file_stem()));
+    let (mut groups, mut other_paths) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for path in &paths {
+        let frame = parse_frame_path(path).filter(|((_, prefix, _), _)| {
+            let is_version = prefix.strip_suffix(['v', 'V']).is_some_and(|start| !start.ends_with(char::is_alphabetic));
+            !is_version && !PHOTOGRAPH_PREFIXES.contains(prefix) && !video_stems.contains(&path.file_stem())
+        });
+        match frame {
+            Some((pattern, (number, _))) => groups.entry(pattern).or_default().push((number, path.clone())),
+            None => other_paths.push(path.clone()),
+        }
+    }
+    let mut sequences = Vec::new();
+    for mut frames in groups.into_values() {
+        frames.sort_unstable();
+        let min_step = frames.windows(2).map(|pair| pair[1].0 - pair[0].0).min();
+        let mut frame_paths = Vec::from_iter(frames.into_iter().map(|(_, path)| path));
+        frame_paths.sort_unstable();
+        if min_step.is_none_or(|step| step <= MAX_FRAME_STEP) {
+            sequences.push(frame_paths);
+        } else {
+            other_paths.extend(frame_paths);
+        }
+    }
+    (sequences, other_paths)
 }
 
 /// Returns the path that the first missing frame would have.

@@ -69,6 +69,8 @@ pub struct ListDirectory {
 pub struct ListFiles {
     /// Words that the name must all contain, ignoring case and Unicode normalization.
     pub search: Option<String>,
+    /// A name, or the directories with which a name starts, ignoring case and Unicode normalization.
+    pub prefix: Option<String>,
     pub sharer: Option<String>,
     pub tag: Option<String>,
     /// A name or an ID prefix.

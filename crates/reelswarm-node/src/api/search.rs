@@ -13,6 +13,7 @@ use crate::text::{TagFilter, fold_text, split_tags};
 /// All text is stored folded.
 pub(super) struct FileFilter {
     words: Vec<String>,
+    prefix_components: Vec<String>,
     sharer_devices: Option<HashSet<DeviceId>>,
     project_id: Option<ProjectId>,
     tag: Option<TagFilter>,
@@ -33,6 +34,7 @@ impl FileFilter {
         let tags = request.tag.iter().flat_map(|list| split_tags(list));
         Self {
             words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_accents).collect(),
+            prefix_components: request.prefix.iter().flat_map(|prefix| iter_folded_components(prefix)).collect(),
             sharer_devices,
             project_id,
             tag: request.tag.as_deref().map(TagFilter::new),
@@ -50,6 +52,9 @@ impl FileFilter {
             && self.is_held.is_none_or(|is_held| is_held == (file.is_held)())
             && self.sharer_devices.as_ref().is_none_or(|device_ids| device_ids.contains(&file.sharing_device))
             && self.tag.as_ref().is_none_or(|filter| filter.is_match(file.tags) || self.has_tag_substring(file.tags))
+            && iter_folded_components(file.name)
+                .take(self.prefix_components.len())
+                .eq(self.prefix_components.iter().map(String::as_str))
             && self.is_name_match(file.name)
     }
 
@@ -64,6 +69,10 @@ impl FileFilter {
         let folded_name = fold_accents(name);
         self.words.iter().all(|word| folded_name.contains(word))
     }
+}
+
+fn iter_folded_components(path: &str) -> impl Iterator<Item = String> {
+    path.split('/').filter(|component| !matches!(*component, "" | ".")).map(fold_text)
 }
 
 /// As [`fold_text`], and drops the accents of Latin, Greek and Cyrillic letters. Other scripts' marks can be vowels.
@@ -107,6 +116,16 @@ mod tests {
     fn search_ignores_accents_but_not_vowel_signs() {
         assert!(is_match("search=camera", "Caméra") && is_match("search=caméra", "Camera"));
         assert!(!is_match("search=कम", "काम"));
+    }
+
+    #[test]
+    fn prefix_matches_whole_components() {
+        for prefix in ["", "ep1", "EP1/", "./ep1//cafe\u{301}", "/ep1/caf\u{e9}/clip.mov"] {
+            assert!(is_match(&format!("prefix={prefix}"), "ep1/Caf\u{e9}/clip.mov"), "{prefix}");
+        }
+        for prefix in ["ep", "ep10", "caf\u{e9}", "ep1/cafe", "ep1/caf\u{e9}/clip.mov/a"] {
+            assert!(!is_match(&format!("prefix={prefix}"), "ep1/Caf\u{e9}/clip.mov"), "{prefix}");
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 mod inbox;
 mod index_scan;
+mod output_paths;
 mod subscription;
 mod table;
 mod tracked_map;

@@ -3,11 +3,11 @@
 //! Each record of the state file lists IDs of handled files. A handled file gets a second job only if
 //! it was withdrawn before the first had delivered it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{fs, io};
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{Audience, FileState, MemberId, ProjectId, ShareRange, ShareRanges};
@@ -15,12 +15,13 @@ use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
 use super::index_scan::scan_index;
+use super::output_paths::OutputPaths;
 use super::table::{Rule, RuleContext};
 use super::{Environment, RuleDetails};
 use crate::blocking::run_blocking;
 use crate::catalog::{CatalogFile, SharerCount, count_by_sharer, find_file};
 use crate::config::Subscription;
-use crate::data_directory::{describe_io_error, encode_json_record};
+use crate::data_directory::encode_json_record;
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::{
     Job, JobAction, JobId, JobQueue, JobRequest, JobState, NameAllocator, decode_output_time, has_output_time,
@@ -83,6 +84,7 @@ impl Rule for Subscription {
     type State = SubscriptionState;
 
     async fn build_initial_state(&self, context: &RuleContext) -> Result<Self::State, NodeError> {
+        self.check_root_directory().await?;
         let (catalog, mut state) = (&context.environment.catalog, SubscriptionState::default());
         if !self.include_existing {
             // Against the empty index of a new device, the whole library would count as new.
@@ -105,6 +107,7 @@ impl Rule for Subscription {
     }
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
+        self.check_root_directory().await?;
         let replica = &context.environment.replica;
         replica.wait_until_fresh(Freshness::Reconciled).await;
         // Subscribing before the scan leaves no gap between the two.
@@ -186,7 +189,7 @@ fn is_fetchable(state: FileState) -> bool {
 impl Subscription {
     async fn list_jobs(&self, queue: &JobQueue) -> Result<Vec<Job>, NodeError> {
         let mut jobs = queue.list_jobs().await?;
-        jobs.retain(|job| job.path.parent() == Some(&*self.directory));
+        jobs.retain(|job| job.get_root_directory() == &*self.directory);
         Ok(jobs)
     }
 
@@ -375,22 +378,24 @@ impl Subscriber<'_> {
         let (mount_point, volume) = self.context.wait_for_volume().await;
         let _guard = self.context.environment.lock_directory(&self.rule.directory).await;
         let queue = &self.context.environment.jobs;
-        let mut jobs = self.rule.list_jobs(queue).await?;
+        let mut jobs = queue.list_jobs().await?;
+        jobs.retain(|job| job.path.starts_with(&*self.rule.directory));
         jobs.retain(|job| job.state != JobState::Cancelled || Some(job.job_id) > self.state.last_earlier_job_id);
-        // Another rule may have queued the file, or this one just before a crash.
-        let deliveries: HashMap<_, _> =
-            jobs.iter().filter(|job| is_delivery(job)).map(|job| (job.file_id, job.clone())).collect();
         let mut job_paths: HashSet<_> = jobs.iter().map(|job| job.path.to_path_buf()).collect();
-        jobs.retain(|job| matches!(job.state, JobState::Queued | JobState::Running | JobState::Paused));
-        let mut taken_names = list_directory_names(self.rule.directory.clone()).await?;
-        taken_names.extend(jobs.iter().filter_map(|job| Some(job.path.file_name()?.to_str()?.to_owned())));
-        let mut names = NameAllocator::new(taken_names);
+        let pending_jobs =
+            jobs.iter().filter(|job| matches!(job.state, JobState::Queued | JobState::Running | JobState::Paused));
+        let mut paths = OutputPaths::new(self.rule, pending_jobs.map(|job| job.path.to_path_buf()));
         for file in files {
             // An offer and its share can have different times, and so two places in the backlog.
             if self.state.is_handled(file.file_id) {
                 continue;
             }
-            let mut delivery = deliveries.get(&file.file_id);
+            let (directory, name) = paths.select_directory(&file.name).await;
+            // Another rule may have queued the file, or this one just before a crash.
+            let mut delivery = jobs.iter().rfind(|job| {
+                let is_in_tree = self.rule.preserve_paths && job.root_directory.as_ref() == Some(&self.rule.directory);
+                job.file_id == file.file_id && is_delivery(job) && (is_in_tree || job.path.parent() == Some(&directory))
+            });
             // That job can be one of a removed rule, and the user has asked for the file again.
             if let Some(job) = delivery.filter(|job| self.rule.include_existing && job.state == JobState::Completed)
                 && !is_output_present(&self.context.environment, job, file.kind).await
@@ -403,11 +408,14 @@ impl Subscriber<'_> {
                     let _ = queue.update_job(job.job_id, JobAction::SetPriority(self.rule.priority)).await;
                 }
             } else {
-                let request = self.build_request(&file, &mut names, &job_paths).await?;
+                let request = self
+                    .build_request(&file, &directory, &name, paths.load_names(&directory).await?, &job_paths)
+                    .await?;
                 // This fails if a file has taken the name since the listing. The rule's next run chooses another.
                 let job = queue
                     .create_job(JobRequest { mount_point: Some(mount_point.clone()), volume: Some(volume), ..request })
                     .await?;
+                paths.add_pending_path(job.path.to_path_buf());
                 job_paths.insert(job.path.to_path_buf());
             }
             self.context.append_state(encode_json_record(&[file.file_id])).await?;
@@ -452,11 +460,13 @@ impl Subscriber<'_> {
     async fn build_request(
         &self,
         file: &CatalogFile,
+        directory: &Path,
+        name: &str,
         names: &mut NameAllocator,
         job_paths: &HashSet<PathBuf>,
     ) -> Result<JobRequest, NodeError> {
-        let (name, shared_at) = (&file.name, file.shared_at_unix_seconds);
-        let resolve_name = |name: &str| LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other);
+        let shared_at = file.shared_at_unix_seconds;
+        let resolve_name = |name: &str| LocalPath::resolve(directory.join(name)).map_err(NodeError::other);
         let mut earlier_output = None;
         for output in names.list_taken_names(name, shared_at) {
             let path = resolve_name(&output.name)?;
@@ -475,6 +485,7 @@ impl Subscriber<'_> {
             priority: self.rule.priority,
             should_retry: true,
             may_exist,
+            root_directory: (directory != &*self.rule.directory).then(|| self.rule.directory.clone()),
             alternative_path: Some(resolve_name(&output.alternative_name)?),
             modified_at_milliseconds: Some(output.modified_at_milliseconds),
             ..JobRequest::new(file.file_id, resolve_name(&output.name)?)
@@ -542,16 +553,6 @@ fn describe_missing_keys(missing_keys: &[SharerCount]) -> Option<String> {
     let mut descriptions = Vec::from_iter(sharers.by_ref().take(MAX_REPORTED_SHARER_COUNT));
     descriptions.extend(sharers.next().map(|_| "the rest from other members".to_owned()));
     Some(format!("{subject} for a key: {}; ask each sharer to run `reelswarm reshare`", descriptions.join(", ")))
-}
-
-async fn list_directory_names(directory: LocalPath) -> Result<Vec<String>, NodeError> {
-    run_blocking(move || {
-        let list_names = || -> io::Result<Vec<String>> {
-            fs::read_dir(&*directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-        };
-        list_names().map_err(describe_io_error("list", &directory))
-    })
-    .await
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! Links each share of a watch to the earlier shares of the same item.
 
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::FileState;
@@ -16,10 +17,10 @@ use crate::catalog::find_file_name;
 pub(super) struct VersionStacks(pub TrackedMap<FileId>);
 
 impl VersionStacks {
-    /// Returns the version that the next share of `path` replaces. After a fork, it prefers the branch of the watch.
-    pub fn select_replaced(&self, replica: &Replica, path: &Path) -> Option<FileId> {
-        let first_id = *self.0.get(&build_key(path))?;
-        let (stack, name) = (replica.log().get_version_stack(first_id).ok()?, path.file_name()?.to_string_lossy());
+    /// Returns the version that the next share of the item `name` replaces. After a fork, it prefers the branch of the watch.
+    pub fn select_replaced(&self, replica: &Replica, name: &Path) -> Option<FileId> {
+        let first_id = *self.0.get(&build_key(name))?;
+        let (stack, name) = (replica.log().get_version_stack(first_id).ok()?, name.to_string_lossy());
         let versions = stack
             .iter_versions()
             .filter(|version| matches!(version.state, FileState::Live | FileState::Offered) && !version.is_unconfirmed);
@@ -30,8 +31,8 @@ impl VersionStacks {
         replaced.map(|version| version.file_id)
     }
 
-    pub fn start_stack(&mut self, path: &Path, first_id: FileId) {
-        self.0.insert(build_key(path), first_id);
+    pub fn start_stack(&mut self, name: &Path, first_id: FileId) {
+        self.0.insert(build_key(name), first_id);
     }
 
     /// Iterates over the key and the first version of each item.
@@ -39,12 +40,40 @@ impl VersionStacks {
         self.0.iter().map(|(key, file_id)| (key.clone(), *file_id))
     }
 
-    pub fn contains_item(&self, path: &Path) -> bool {
-        self.0.contains_key(&build_key(path))
+    pub fn contains_item(&self, name: &Path) -> bool {
+        self.0.contains_key(&build_key(name))
     }
 }
 
-/// Distinguishes names that are not UTF-8, which a lossy conversion would link to each other.
-pub(super) fn build_key(path: &Path) -> String {
-    path.file_name().unwrap_or_default().as_bytes().escape_ascii().to_string()
+/// `name` is relative to the watched directory. Distinguishes names that are not UTF-8, which a lossy conversion would
+/// link to each other.
+pub(super) fn build_key(name: &Path) -> String {
+    name.as_os_str().as_bytes().escape_ascii().to_string()
+}
+
+/// The inverse of [`build_key`].
+pub(super) fn decode_key(key: &str) -> PathBuf {
+    let mut bytes = key.bytes();
+    let decode_byte = || match bytes.next()? {
+        b'\\' => match bytes.next()? {
+            b'x' => u8::from_str_radix(str::from_utf8(&[bytes.next()?, bytes.next()?]).ok()?, 16).ok(),
+            b'n' => Some(b'\n'),
+            b'r' => Some(b'\r'),
+            b't' => Some(b'\t'),
+            byte => Some(byte),
+        },
+        byte => Some(byte),
+    };
+    OsString::from_vec(std::iter::from_fn(decode_byte).collect()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_of_every_byte_round_trips() {
+        let name = PathBuf::from(OsString::from_vec((1..=u8::MAX).collect()));
+        assert_eq!(decode_key(&build_key(&name)), name);
+    }
 }

@@ -48,7 +48,8 @@ impl RuleDefinition for Watch {
     }
 
     fn get_identity(&self) -> impl Serialize {
-        &self.pattern
+        // The two kinds have different items, so neither can continue the state of the other.
+        if self.recursive { json!([self.pattern, "recursive"]) } else { json!(self.pattern) }
     }
 }
 
@@ -90,13 +91,15 @@ fn compare_directories(subscriptions: &[Subscription], watches: &[Watch], may_bl
     // A second mount gives a directory another path.
     let read_inode =
         |path: &Path| may_block.then(|| path.metadata())?.ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    let is_inside = |inner: &LocalPath, outer: &LocalPath| {
+        let (inner, outer_inode) = (resolve_links(inner), read_inode(outer));
+        inner.starts_with(resolve_links(outer))
+            || (outer_inode.is_some() && inner.ancestors().any(|path| read_inode(path) == outer_inode))
+    };
     for subscription in subscriptions {
         for watch in watches {
-            let (output_directory, watched_inode) =
-                (resolve_links(&subscription.directory), read_inode(&watch.directory));
-            if output_directory.starts_with(resolve_links(&watch.directory))
-                || (watched_inode.is_some()
-                    && output_directory.ancestors().any(|path| read_inode(path) == watched_inode))
+            if is_inside(&subscription.directory, &watch.directory)
+                || (subscription.preserve_paths && is_inside(&watch.directory, &subscription.directory))
             {
                 let message = format!(
                     "the watch on {:?} would share again what the subscription fetches into {:?}; use separate \

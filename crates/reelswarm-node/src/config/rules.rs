@@ -33,6 +33,9 @@ pub struct Subscription {
     /// Fetches only what is sent to this device. Earlier releases refuse the key.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub addressed: bool,
+    /// Writes a share whose name has slashes into those subdirectories. Earlier releases refuse the key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub preserve_paths: bool,
 }
 
 /// Shares each file and subdirectory of `directory` once it has stopped changing.
@@ -58,6 +61,9 @@ pub struct Watch {
     /// States that the whole group is meant, which an admin can require.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub everyone: bool,
+    /// Shares each file and frame sequence at any depth, named by its relative path. Earlier releases refuse the key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub recursive: bool,
 }
 
 impl Watch {

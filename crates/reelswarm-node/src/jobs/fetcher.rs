@@ -13,6 +13,7 @@ use reelswarm_media::{compute_media_fingerprint, write_mhl_manifest};
 use reelswarm_store::{Source, StreamReader, set_modified_time, sync_parent_directory};
 use tokio_util::sync::CancellationToken;
 
+use super::parents::{check_parents, create_parents};
 use super::{Job, JobState, get_output_directory};
 use crate::audit::{AuditAction, AuditLog};
 use crate::blocking::run_blocking;
@@ -383,7 +384,11 @@ pub(crate) fn has_output_time(metadata: &Metadata, milliseconds: u64) -> bool {
 
 /// Prepares the output of `job`, and fails if its volume is unmounted before, during or at the end of that.
 async fn prepare_on_volume<F: Fetcher>(fetcher: &F, job: &Job) -> Result<F::Output, NodeError> {
-    let check_job_volume = || check_same_volume(get_output_directory(&job.path), job.mount_point.clone(), job.volume);
+    let check_job_volume = || async {
+        check_parents(job).await?;
+        check_same_volume(get_output_directory(&job.path), job.mount_point.clone(), job.volume).await
+    };
+    create_parents(job).await?;
     check_job_volume().await?;
     let wait_for_unmount = async {
         loop {

@@ -5,6 +5,7 @@
 
 mod fetcher;
 mod output_name;
+mod parents;
 mod scheduler;
 mod selection;
 mod storage;
@@ -21,7 +22,9 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use self::fetcher::{
     Fetcher, SwarmFetcher, decode_output_time, get_expected_content, has_output_time, write_manifest,
 };
-pub(crate) use self::output_name::{NameAllocator, derive_output_name, has_share_timestamp, is_output_time};
+pub(crate) use self::output_name::{
+    NameAllocator, derive_output_name, has_share_timestamp, is_output_time, split_share_path,
+};
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
 use crate::data_directory::{DataDirectory, VolumeIdentity, check_same_volume, is_data_volume};
@@ -113,6 +116,9 @@ pub struct Job {
     pub volume: Option<VolumeIdentity>,
     /// The mtime that the output gets, since the Unix epoch.
     pub modified_at_milliseconds: Option<u64>,
+    /// The job creates the directories between this one and `path`, and follows no symbolic link among them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub root_directory: Option<LocalPath>,
 }
 
 fn get_output_directory(path: &Path) -> &Path {
@@ -120,6 +126,11 @@ fn get_output_directory(path: &Path) -> &Path {
 }
 
 impl Job {
+    /// Returns the directory that the user has chosen.
+    pub(crate) fn get_root_directory(&self) -> &Path {
+        self.root_directory.as_deref().unwrap_or(get_output_directory(&self.path))
+    }
+
     /// A failed job waits for `jobs resume`, unless it is a subscription's and its file is gone.
     fn is_prunable(&self) -> bool {
         match self.state {
@@ -162,6 +173,7 @@ pub(crate) struct JobRequest {
     pub mount_point: Option<LocalPath>,
     pub volume: Option<VolumeIdentity>,
     pub modified_at_milliseconds: Option<u64>,
+    pub root_directory: Option<LocalPath>,
 }
 
 impl JobRequest {
@@ -180,6 +192,7 @@ impl JobRequest {
             mount_point: None,
             volume: None,
             modified_at_milliseconds: None,
+            root_directory: None,
         }
     }
 
@@ -198,6 +211,7 @@ impl JobRequest {
             mount_point,
             volume,
             modified_at_milliseconds,
+            root_directory,
         } = self;
         Job {
             job_id,
@@ -222,6 +236,7 @@ impl JobRequest {
             mount_point,
             volume,
             modified_at_milliseconds,
+            root_directory,
         }
     }
 }
@@ -244,11 +259,11 @@ impl JobQueue {
     }
 
     pub(crate) async fn create_job(&self, mut request: JobRequest) -> Result<Job, NodeError> {
-        if !request.may_exist {
+        if !request.may_exist && request.root_directory.is_none() {
             check_output_path(&request.path).await?;
         }
-        let (mount_point, volume) =
-            check_same_volume(get_output_directory(&request.path), request.mount_point.take(), request.volume).await?;
+        let directory = request.root_directory.as_deref().unwrap_or(get_output_directory(&request.path));
+        let (mount_point, volume) = check_same_volume(directory, request.mount_point.take(), request.volume).await?;
         request.volume = (!is_data_volume(&self.directory, Some(&mount_point)).await).then_some(volume);
         request.mount_point = Some(mount_point);
         self.send_command(|reply| Command::Create { request: Box::new(request), reply }).await?

@@ -84,12 +84,16 @@ impl NameAllocator {
         Self(taken_names.into_iter().map(|name| fold_text(&name)).collect())
     }
 
+    pub fn take_name(&mut self, name: &str) {
+        self.0.insert(fold_text(name));
+    }
+
     /// Takes the plain name if the directory has no version of the share, and otherwise one with the time `shared_at`.
     pub fn allocate_name(&mut self, share_name: &str, shared_at: u64) -> OutputName {
         let sequence = NameSequence::new(share_name, shared_at);
         let index =
             self.find_free_index(&sequence, self.has_timestamped_name(&sequence.prefix, &sequence.extension).into());
-        self.0.insert(fold_text(&sequence.build_name(index)));
+        self.take_name(&sequence.build_name(index));
         sequence.describe_output(index)
     }
 
@@ -124,6 +128,13 @@ impl NameAllocator {
 /// Returns `share_name` as one visible path component.
 pub(crate) fn derive_output_name(share_name: &str) -> String {
     NameAllocator::new([]).allocate_name(share_name, 0).name
+}
+
+/// Splits `share_name` into the names of its directories and its last name. None of them is empty.
+pub(crate) fn split_share_path(share_name: &str) -> (Vec<&str>, &str) {
+    let mut names = Vec::from_iter(share_name.split('/').filter(|name| !name.is_empty()));
+    let last_name = names.pop().unwrap_or(share_name);
+    (names, last_name)
 }
 
 /// Returns the name that follows `output_name` in its [`NameSequence`], or `None` if it has no timestamp.

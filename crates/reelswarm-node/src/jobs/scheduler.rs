@@ -138,7 +138,7 @@ impl<F: Fetcher> Scheduler<F> {
         let stored_jobs = self.jobs.values().filter(|job| !job.is_prunable());
         let own_jobs = stored_jobs
             .clone()
-            .filter(|job| job.should_retry && job.priority == priority && job.path.parent() == Some(directory));
+            .filter(|job| job.should_retry && job.priority == priority && job.get_root_directory() == directory);
         let is_waiting = |job: &&Job| job.state == JobState::Queued && !self.activities.contains_key(&job.job_id);
         let window_room = SUBSCRIPTION_WINDOW.saturating_sub(own_jobs.clone().filter(is_waiting).count());
         // Each subscription leaves as many jobs free as it has.
@@ -182,7 +182,7 @@ impl<F: Fetcher> Scheduler<F> {
         let is_affected = |job: &&Job| {
             job.should_retry
                 && !job.state.is_finished()
-                && job.path.parent() == Some(directory)
+                && job.get_root_directory() == directory
                 && job.volume != Some(volume)
         };
         for job in Vec::from_iter(self.jobs.values().filter(is_affected).cloned()) {

@@ -40,6 +40,9 @@ pub enum AutomationCommand {
         /// Only what is sent to this device, from 7 days ago on
         #[arg(long)]
         addressed: bool,
+        /// Write a share named 'day1/clip.mov' into the subdirectory 'day1', instead of as 'day1_clip.mov'
+        #[arg(long)]
+        preserve_paths: bool,
     },
     /// List the subscriptions
     Subscriptions,
@@ -74,6 +77,9 @@ pub enum AutomationCommand {
         /// Share with the whole group; needed after `reelswarm project require`
         #[arg(long, conflicts_with = "project")]
         everyone: bool,
+        /// Share each file and frame sequence at any depth by itself, named by its relative path
+        #[arg(long)]
+        recursive: bool,
     },
     /// List the watched directories, or resume one
     Watches {
@@ -111,8 +117,19 @@ pub async fn run_command(session: &Session, command: AutomationCommand) -> Comma
             priority,
             include_existing,
             addressed,
+            preserve_paths,
         } => {
-            let rule = Subscription { directory, tag, sharer, project, pattern, priority, include_existing, addressed };
+            let rule = Subscription {
+                directory,
+                tag,
+                sharer,
+                project,
+                pattern,
+                priority,
+                include_existing,
+                addressed,
+                preserve_paths,
+            };
             let hint = "`reelswarm jobs` shows what it fetches.";
             session.print_reply(rule, |status| format!("Subscription {} is active. {hint}", status.rule_id)).await
         }
@@ -129,10 +146,20 @@ pub async fn run_command(session: &Session, command: AutomationCommand) -> Comma
             follow_links,
             project,
             everyone,
+            recursive,
         } => {
             let quiet_period = quiet_period.map_or(Watch::get_default_quiet_period(), |seconds| seconds.0);
-            let rule =
-                Watch { directory, tags, pattern, quiet_period, include_existing, follow_links, project, everyone };
+            let rule = Watch {
+                directory,
+                tags,
+                pattern,
+                quiet_period,
+                include_existing,
+                follow_links,
+                project,
+                everyone,
+                recursive,
+            };
             let hint =
                 format!("It shares an item after {} without a change.", humantime::format_duration(quiet_period));
             session.print_reply(rule, |status| format!("Watch {} is active. {hint}", status.rule_id)).await
@@ -178,6 +205,7 @@ pub fn describe_subscription(rule: &Subscription) -> [String; 2] {
     options.extend(rule.sharer.as_ref().map(|sharer| format!("sharer {sharer}")));
     options.extend(rule.pattern.as_ref().map(|pattern| format!("pattern {pattern}")));
     options.extend(rule.addressed.then(|| "addressed".to_owned()));
+    options.extend(rule.preserve_paths.then(|| "preserves paths".to_owned()));
     options.push(format!("priority {}", rule.priority));
     [rule.directory.display().to_string(), options.join(", ")]
 }
@@ -188,6 +216,7 @@ pub fn describe_watch(rule: &Watch) -> [String; 2] {
     options.extend(rule.pattern.as_ref().map(|pattern| format!("pattern {pattern}")));
     options.extend(rule.project.as_ref().map(|project| format!("project {project}")));
     options.extend(rule.everyone.then(|| "everyone".to_owned()));
+    options.extend(rule.recursive.then(|| "recursive".to_owned()));
     options.push(format!("quiet period {}", humantime::format_duration(rule.quiet_period)));
     options.extend(rule.follow_links.then(|| "follows links".to_owned()));
     [rule.directory.display().to_string(), options.join(", ")]

@@ -68,6 +68,7 @@ pub async fn list_files(session: &Session, arguments: ListArguments) -> CommandR
     let convert_age = |age: Seconds| get_unix_seconds().saturating_sub(age.0.as_secs());
     let request = ListFiles {
         search: Some(arguments.words.join(" ")),
+        prefix: arguments.prefix,
         sharer: arguments.sharer,
         tag: arguments.tag,
         project: arguments.project,

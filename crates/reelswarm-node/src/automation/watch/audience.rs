@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use reelswarm_log::{Audience, Log};
 
-use super::Watcher;
+use super::{Watcher, is_export_name};
 use crate::automation::RuleDetails;
 use crate::blocking::run_blocking;
 use crate::catalog::Catalog;
@@ -50,25 +50,33 @@ impl Watch {
         .await
     }
 
-    /// Blocks. Returns the item of this watch that is or contains the directory of `inner`, if that has another project.
+    /// Blocks. If `inner` has another project, returns the item of this watch that is or contains its directory, or in a
+    /// tree that directory itself.
     fn find_enclosing_item(&self, inner: &Watch) -> Option<PathBuf> {
         inner
             .project
             .as_ref()
             .filter(|&project| !self.project.as_ref().is_some_and(|own| own.is_match(project.as_str())))?;
         let inner_directory = resolve_links(&inner.directory);
-        let name = inner_directory.strip_prefix(resolve_links(&self.directory)).ok()?.iter().next()?;
-        self.is_name_match(name).then(|| self.directory.join(name))
+        let relative_path = inner_directory.strip_prefix(resolve_links(&self.directory)).ok()?;
+        let name = relative_path.iter().next()?;
+        if self.recursive {
+            return relative_path.iter().all(is_export_name).then(|| self.directory.join(relative_path));
+        }
+        self.is_name_match(name.as_ref()).then(|| self.directory.join(name))
     }
 
     /// Blocks. Whether the item `path` of this watch is or contains an export that only `other` may share.
     fn is_reserved_item(&self, path: &Path, other: &Watch) -> bool {
-        let is_common_item = || {
-            path.file_name().is_some_and(|name| other.is_name_match(name))
-                && resolve_links(&other.directory) == resolve_links(&self.directory)
+        let name = self.get_item_name(path);
+        // The items of a tree and of a flat watch can contain each other.
+        let is_match = || match other.recursive {
+            true => other.is_name_match(name) || (!self.recursive && path.is_dir()),
+            false => name.iter().next().is_some_and(|first_name| other.is_name_match(first_name.as_ref())),
         };
+        let is_common_item = || is_match() && resolve_links(&other.directory) == resolve_links(&self.directory);
         (self.project.is_none() && other.project.is_some() && is_common_item())
-            || self.find_enclosing_item(other).is_some_and(|item| item == path)
+            || self.find_enclosing_item(other).is_some_and(|item| path.starts_with(&item) || item.starts_with(path))
     }
 }
 

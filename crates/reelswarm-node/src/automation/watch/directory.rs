@@ -1,6 +1,7 @@
 //! Tells whether a path still denotes the directory that a watch has listed. Device numbers cannot: two drives get the
 //! same number in turn, and one drive gets different ones.
 
+use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
@@ -45,7 +46,7 @@ impl DirectoryIdentity {
         run_blocking(move || Self::read_blocking(&directory).map_err(describe_io_error("inspect", &directory))).await
     }
 
-    fn read_blocking(directory: &LocalPath) -> io::Result<Self> {
+    pub fn read_blocking(directory: &LocalPath) -> io::Result<Self> {
         let path = directory.canonicalize()?;
         let mount_point = find_mount_point(&path)?;
         let volume = VolumeIdentity::read(&path, mount_point)?;
@@ -85,7 +86,11 @@ impl DirectoryIdentity {
 
 pub(super) async fn read_directory_times(directory: &LocalPath) -> Result<DirectoryTimes, NodeError> {
     let metadata = tokio::fs::metadata(&**directory).await.map_err(describe_io_error("inspect", directory))?;
-    Ok([get_change_time(&metadata), (metadata.mtime(), metadata.mtime_nsec())])
+    Ok(get_directory_times(&metadata))
+}
+
+pub(super) fn get_directory_times(metadata: &Metadata) -> DirectoryTimes {
+    [get_change_time(metadata), (metadata.mtime(), metadata.mtime_nsec())]
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use super::marker::read_marker_time;
 use super::sharing::poll_sealing;
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState, list_own_share_numbers};
 use crate::automation::table::RuleContext;
-use crate::automation::version_stacks::{VersionStacks, build_key};
+use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, find_file};
@@ -109,7 +109,7 @@ async fn migrate_state(
             }
             _ => ItemStatus::Held(HoldReason::StaleState),
         };
-        state.items.insert(build_key(&path), ItemRecord::new(fingerprint, status));
+        state.items.insert(rule.build_item_key(&path), ItemRecord::new(fingerprint, status));
     }
     let EarlierState { handled_versions, shares, stacks, .. } = earlier;
     Ok(WatchState { known_numbers, migrated_versions: handled_versions, shares, stacks, ..state })

@@ -15,6 +15,8 @@ mod sharing;
 mod state;
 mod state_file;
 mod tombstone;
+mod tree;
+mod tree_review;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +27,7 @@ use std::pin::pin;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
-use reelswarm_crypto::FileId;
+use reelswarm_crypto::{Digest, FileId};
 use reelswarm_media::has_temporary_name;
 use reelswarm_store::{Fingerprint, LinkPolicy, StoreError, check_not_private, compute_fingerprint, is_system_path};
 use tokio::time::{Instant, timeout};
@@ -41,6 +43,7 @@ use self::state::{HoldReason, ItemRecord, ItemStatus, WatchState};
 use self::state_file::StateWriter;
 pub(crate) use self::state_file::compact_watch_states;
 use self::tombstone::{create_tombstones, delete_tombstones};
+use self::tree::Tree;
 use super::table::{Rule, RuleContext};
 use super::version_stacks::build_key;
 use super::{Environment, RuleDetails, check_rule_directories};
@@ -52,6 +55,8 @@ use crate::replica::Freshness;
 
 /// Items that have left the directory are remembered up to this count, so that they are not shared again if they return.
 const MAX_ABSENT_ITEM_COUNT: usize = 10_000;
+/// The same for a tree, where one move of a directory takes many items.
+const MAX_ABSENT_TREE_ITEM_COUNT: usize = 100_000;
 /// The error of a rule names at most this many of the items that it cannot share.
 const MAX_REPORTED_ITEM_COUNT: usize = 5;
 
@@ -68,17 +73,23 @@ impl Rule for Watch {
         (state.marks_shares, state.generation) = (true, find_generation(context));
         state.project.clone_from(&self.project);
         state.inherit_stacks(&context.state_path).await?;
-        let paths = self.list_items().await?;
+        let paths = if self.recursive {
+            self.list_initial_tree(&mut state, &context.environment.replica).await?
+        } else {
+            self.list_items().await?
+        };
         if !self.include_existing {
             for (path, fingerprint) in self.inspect_items(Vec::from_iter(paths)).await? {
                 let record = match fingerprint {
                     Ok(fingerprint) => ItemRecord::new(Some(fingerprint), ItemStatus::Existing),
                     Err(_) if matches!(tokio::fs::try_exists(&path).await, Ok(false)) => continue,
                     // A later listing would count the exports that are made until then as existing.
-                    Err(_) if context.is_running => ItemRecord::new(None, ItemStatus::Held(HoldReason::Unreadable)),
+                    Err(_) if context.is_running || self.recursive => {
+                        ItemRecord::new(None, ItemStatus::Held(HoldReason::Unreadable))
+                    }
                     Err(error) => return Err(error),
                 };
-                state.items.insert(build_key(&path), record);
+                state.items.insert(self.build_item_key(&path), record);
             }
         } else if context.is_running {
             state.inherit_items(&context.state_path).await;
@@ -119,6 +130,8 @@ impl Rule for Watch {
             schedule: PollSchedule::new(self.quiet_period, Instant::now()),
             writer: StateWriter::default(),
             share_times: None,
+            content_keys: None,
+            tree: Tree::default(),
         };
         watcher.reconcile_with_log().await?;
         watcher.follow_log_until(context.environment.replica.wait_until_fresh(Freshness::Reconciled)).await?;
@@ -159,16 +172,25 @@ impl Watch {
     /// Excludes symbolic links, which would share something outside the directory.
     fn is_match(&self, entry: &fs::DirEntry) -> bool {
         entry.file_type().is_ok_and(|file_type| file_type.is_file() || file_type.is_dir())
-            && self.is_name_match(&entry.file_name())
+            && self.is_name_match(entry.file_name().as_ref())
     }
 
-    fn is_name_match(&self, name: &OsStr) -> bool {
-        let name = name.to_string_lossy().to_ascii_lowercase();
-        !name.starts_with('.')
-            && !is_system_path(name.as_ref())
-            && !name.ends_with('~')
-            && !has_temporary_name(name.as_ref())
-            && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&name))
+    /// The pattern covers either all of the relative path `name`, or its last component.
+    fn is_name_match(&self, name: &Path) -> bool {
+        let mut candidates = [name.as_os_str()].into_iter().chain(name.file_name());
+        name.iter().all(is_export_name)
+            && self.pattern.as_ref().is_none_or(|pattern| {
+                candidates.any(|candidate| pattern.is_match(&candidate.to_string_lossy().to_ascii_lowercase()))
+            })
+    }
+
+    /// Returns the item's `path` relative to the directory, which is the name of its shares.
+    fn get_item_name<'a>(&self, path: &'a Path) -> &'a Path {
+        path.strip_prefix(&*self.directory).unwrap_or_else(|_| path.file_name().unwrap_or_default().as_ref())
+    }
+
+    fn build_item_key(&self, path: &Path) -> String {
+        build_key(self.get_item_name(path))
     }
 
     /// Returns the origin of the shares that any watch on this directory makes of the item `name`.
@@ -201,6 +223,14 @@ impl Watch {
     }
 }
 
+fn is_export_name(name: &OsStr) -> bool {
+    let bytes = name.as_encoded_bytes();
+    !bytes.starts_with(b".")
+        && !bytes.ends_with(b"~")
+        && !is_system_path(name.as_ref())
+        && !has_temporary_name(name.as_ref())
+}
+
 struct Watcher<'a> {
     rule: &'a Watch,
     context: &'a RuleContext,
@@ -214,6 +244,10 @@ struct Watcher<'a> {
     writer: StateWriter,
     /// The Unix time of each share in the index, while a poll needs them.
     share_times: Option<BTreeSet<(u64, FileId)>>,
+    /// The content fingerprint of each state of an item, with the key of that item, while a poll needs them.
+    content_keys: Option<BTreeSet<(Digest, String)>>,
+    /// Empty unless the rule is recursive.
+    tree: Tree,
 }
 
 impl Watcher<'_> {
@@ -227,7 +261,11 @@ impl Watcher<'_> {
     }
 
     async fn reconcile_with_log(&mut self) -> Result<(), NodeError> {
-        if self.state.reconcile_with_log(&self.context.environment.replica) { self.save_state().await } else { Ok(()) }
+        if self.state.reconcile_with_log(self.rule, &self.context.environment.replica) {
+            self.save_state().await
+        } else {
+            Ok(())
+        }
     }
 
     /// Inspects the items that are new or not handled yet, and a part of the others.
@@ -254,7 +292,7 @@ impl Watcher<'_> {
             let fingerprint = self.rule.inspect_item(&path).await;
             self.poll_item(path, fingerprint).await?;
         }
-        self.share_times = None;
+        (self.share_times, self.content_keys) = (None, None);
         if self.is_dirty {
             self.save_state().await?;
         }
@@ -271,16 +309,26 @@ impl Watcher<'_> {
             self.schedule.request_listing();
         }
         let times = read_directory_times(&self.rule.directory).await?;
+        let listed_at = SystemTime::now();
+        let tree_directory = self.refresh_tree().await?;
         if !self.schedule.is_listing_due(times, Instant::now()) {
             return Ok(Some(BTreeSet::new()));
         }
-        let (listed_at, directory) = (SystemTime::now(), DirectoryIdentity::read(&self.rule.directory).await?);
-        let mut paths = self.rule.list_items().await?;
+        let (directory, mut paths) = match tree_directory {
+            Some(directory) => {
+                (directory, self.tree.list_items(self.rule, &self.state, &self.context.environment.replica))
+            }
+            None if self.rule.recursive => return Ok(Some(BTreeSet::new())),
+            None => (DirectoryIdentity::read(&self.rule.directory).await?, self.rule.list_items().await?),
+        };
         if self.needs_review(&directory) && self.state.sealing_intents.is_empty() {
             self.review_items(directory, &paths).await?;
         }
         if !self.is_directory_unchanged().await {
             return Ok(None);
+        }
+        if self.rule.recursive {
+            self.review_tree(&paths).await?;
         }
         self.schedule.record_listing(times, paths.len(), Instant::now());
         self.state.listed_at = listed_at;
@@ -304,14 +352,15 @@ impl Watcher<'_> {
     }
 
     fn record_absences(&mut self, paths: &BTreeSet<PathBuf>) {
-        let keys = BTreeSet::from_iter(paths.iter().map(|path| build_key(path)));
+        let keys = BTreeSet::from_iter(paths.iter().map(|path| self.rule.build_item_key(path)));
         self.state.items.update_values(|key, record| {
             let has_left = !keys.contains(key) && !std::mem::replace(&mut record.was_absent, true);
             self.is_dirty |= has_left;
             has_left
         });
         self.state.items.retain(|key, record| record.fingerprint.is_some() || keys.contains(key));
-        if !keys.is_empty() && self.state.items.len() > keys.len() + MAX_ABSENT_ITEM_COUNT {
+        let max_absent_count = if self.rule.recursive { MAX_ABSENT_TREE_ITEM_COUNT } else { MAX_ABSENT_ITEM_COUNT };
+        if !keys.is_empty() && self.state.items.len() > keys.len() + max_absent_count {
             self.state.items.retain(|key, _| keys.contains(key));
             self.state.shares.retain_names(|name| paths.contains(&self.rule.directory.join(name)));
             self.state.stacks.0.retain(|key, _| keys.contains(key));
@@ -342,11 +391,11 @@ impl Watcher<'_> {
     }
 
     fn get_record(&self, path: &Path) -> Option<&ItemRecord> {
-        self.state.items.get(&build_key(path))
+        self.state.items.get(&self.rule.build_item_key(path))
     }
 
     fn set_record(&mut self, path: &Path, record: ItemRecord) {
-        self.state.replace_record(build_key(path), record);
+        self.state.replace_record(self.rule.build_item_key(path), record);
         self.is_dirty = true;
     }
 
@@ -389,11 +438,12 @@ impl Watcher<'_> {
 
     fn select_replaced(&mut self, path: &Path) -> Option<FileId> {
         let WatchState { shares, stacks, .. } = &mut self.state;
+        let name = self.rule.get_item_name(path);
         // A release without version links has recorded only the last share of the item.
-        if !stacks.contains_item(path) {
-            stacks.start_stack(path, shares.get_last_share(path.file_name()?.to_str()?)?);
+        if !stacks.contains_item(name) {
+            stacks.start_stack(name, shares.get_last_share(name.to_str()?)?);
         }
-        self.context.environment.replica.read_replica(|replica| stacks.select_replaced(replica, path))
+        self.context.environment.replica.read_replica(|replica| stacks.select_replaced(replica, name))
     }
 
     async fn save_state(&mut self) -> Result<(), NodeError> {

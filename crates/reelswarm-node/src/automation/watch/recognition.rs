@@ -13,10 +13,9 @@ use super::Watcher;
 use super::directory::{DirectoryIdentity, DirectoryMatch};
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
 use crate::automation::index_scan::map_index;
-use crate::automation::version_stacks::build_key;
 use crate::catalog::{CatalogFile, find_file};
 use crate::error::NodeError;
-use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, is_output_time};
+use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, is_output_time, split_share_path};
 
 /// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
 const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
@@ -99,9 +98,14 @@ impl Watcher<'_> {
         })
     }
 
-    async fn review_item(&mut self, path: &Path, fingerprint: Option<Fingerprint>, is_other_directory: bool) {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        let unknown_id = self.state.unknown_shares.file_ids.get(&*name).copied();
+    pub(super) async fn review_item(
+        &mut self,
+        path: &Path,
+        fingerprint: Option<Fingerprint>,
+        is_other_directory: bool,
+    ) {
+        let name = self.rule.get_item_name(path);
+        let unknown_id = self.state.unknown_shares.file_ids.get(&*name.to_string_lossy()).copied();
         let recorded = self.get_record(path).and_then(|record| record.fingerprint.as_ref());
         let has_digest = self.get_record(path).and_then(|record| record.get_share()?.digest).is_some();
         let reason = match recorded.zip(fingerprint.as_ref()) {
@@ -124,8 +128,8 @@ impl Watcher<'_> {
         };
         // A share without a mark of its origin belongs to the item only if it has the item's bytes.
         let is_own_share = matches!(status, ItemStatus::Shared(_));
-        if let Some(file_id) = unknown_id.filter(|_| is_own_share && !self.state.stacks.contains_item(path)) {
-            self.state.stacks.start_stack(path, self.find_first_version(file_id));
+        if let Some(file_id) = unknown_id.filter(|_| is_own_share && !self.state.stacks.contains_item(name)) {
+            self.state.stacks.start_stack(name, self.find_first_version(file_id));
         }
         self.set_record(path, ItemRecord::new(fingerprint, status));
     }
@@ -143,7 +147,10 @@ impl Watcher<'_> {
                 })
         });
         match self.compare_with_record(path, fingerprint).await? {
-            None if !is_released => Ok(self.check_rollback(path, fingerprint).await?.map(ItemStatus::Held)),
+            None if !is_released => match self.check_rollback(path, fingerprint).await? {
+                Some(reason) => Ok(Some(ItemStatus::Held(reason))),
+                None => Ok(self.classify_move(path, fingerprint).await),
+            },
             status => Ok(status),
         }
     }
@@ -156,7 +163,7 @@ impl Watcher<'_> {
             return Ok(Some(HoldReason::StaleState));
         }
         let (replica, mut digest) = (&self.context.environment.replica, None);
-        for earlier in self.state.earlier_versions.get(&build_key(path)).map_or(&[][..], Vec::as_slice) {
+        for earlier in self.state.earlier_versions.get(&self.rule.build_item_key(path)).map_or(&[][..], Vec::as_slice) {
             if earlier.layout != fingerprint.layout
                 || earlier
                     .file_id
@@ -227,33 +234,48 @@ impl Watcher<'_> {
             Some(ItemRecord { fingerprint: Some(recorded), .. }) if fingerprint.has_replaced_volume(&recorded) => {
                 hold(HoldReason::OtherVolume)
             }
-            _ if self.is_subscription_output(path, fingerprint).await? => hold(HoldReason::SubscriptionOutput),
+            _ if self.is_in_subscription_output(path, fingerprint).await? => hold(HoldReason::SubscriptionOutput),
             _ => Ok(None),
         }
+    }
+
+    /// The files inside a delivered directory keep the mtimes of their source, so only that directory shows what they are.
+    async fn is_in_subscription_output(&mut self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
+        for ancestor in path.ancestors().take(self.rule.get_item_name(path).iter().count()) {
+            if self.is_subscription_output(ancestor, (ancestor == path).then_some(fingerprint.size_bytes)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Another machine can subscribe into the directory, and would fetch each share of its own output again. An output
     /// has the time of its share as its mtime, and either the name of the share or that time in its name. A
     /// retraction erases both from the log, and then only the fraction of the mtime shows the output.
-    async fn is_subscription_output(&mut self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
+    async fn is_subscription_output(&mut self, path: &Path, size_bytes: Option<u64>) -> Result<bool, NodeError> {
         let get_seconds = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let Ok(metadata) = tokio::fs::metadata(path).await else { return Ok(false) };
         let modified_at = metadata.modified().map_err(NodeError::other)?;
-        let (seconds, size_bytes) = (get_seconds(modified_at), fingerprint.size_bytes);
-        let files = self.list_files_shared_near(seconds).await?;
+        let files = self.list_files_shared_near(get_seconds(modified_at)).await?;
         let replica = &self.context.environment.replica;
         let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), replica.device_id());
-        let has_size = |file: &CatalogFile| file.kind == ShareKind::Directory || file.size_bytes == size_bytes;
+        let has_size = |file: &CatalogFile| file.kind == ShareKind::Directory || Some(file.size_bytes) == size_bytes;
         // A renamed copy of a listed file's output is an export. A directory has no size that would show its source.
         let is_listed_file = |file: &CatalogFile| file.kind == ShareKind::File && has_size(file);
         let is_marked = decode_output_time(modified_at).is_some_and(|milliseconds| is_output_time(&name, milliseconds));
-        if is_marked && !files.iter().any(is_listed_file) {
+        // The name of a project's file can be unknown here, and its copy is not for another audience either.
+        let is_project_file = |file: &CatalogFile| is_listed_file(file) && file.project_id.is_some();
+        if is_marked && (!files.iter().any(is_listed_file) || files.iter().any(is_project_file)) {
             return Ok(true);
         }
+        let has_name = |file: &CatalogFile| {
+            [&file.name, split_share_path(&file.name).1].into_iter().any(|other| derive_output_name(other) == name)
+        };
         let is_source = |file: &CatalogFile| {
             has_size(file)
                 && (has_share_timestamp(&name, file.shared_at_unix_seconds)
-                    || (file.file_id.device() != own_id && derive_output_name(&file.name) == name))
+                    || (file.file_id.device() != own_id && has_name(file))
+                    || (file.is_unreadable() && is_listed_file(file)))
         };
         Ok(files.iter().any(is_source))
     }

@@ -22,11 +22,31 @@ const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 /// The ctime and the mtime.
 pub(super) type DirectoryTimes = [ChangeTime; 2];
 
+/// When a directory is listed again. `T` has its times.
+#[derive(Clone, Copy)]
+pub(super) struct ListingSchedule<T> {
+    /// As they were before the latest listing.
+    pub times: T,
+    /// When the directory is listed although it still has `times`.
+    due_time: Instant,
+}
+
+impl<T: PartialEq> ListingSchedule<T> {
+    pub fn new(times: T, previous: Option<Self>, delay: Duration, now: Instant) -> Self {
+        let is_unchanged = previous.is_some_and(|previous| previous.times == times);
+        Self { times, due_time: now + if is_unchanged { delay } else { delay.min(TIMESTAMP_RESOLUTION) } }
+    }
+
+    /// The times are only a hint: a network volume caches them, and some file systems do not keep them.
+    pub fn is_due(&self, times: &T, now: Instant) -> bool {
+        self.times != *times || now >= self.due_time
+    }
+}
+
 pub(super) struct PollSchedule {
     /// The shortest time between two passes over what seems unchanged.
     pass_interval: Duration,
-    /// The times of the directory before its latest listing, and when it is listed although it still has them.
-    listing: Option<(DirectoryTimes, Instant)>,
+    listing: Option<ListingSchedule<DirectoryTimes>>,
     pass_start_time: Instant,
     /// The last item that the running pass has inspected.
     rescan_cursor: Option<PathBuf>,
@@ -44,15 +64,21 @@ impl PollSchedule {
         DELAY_PER_FILE.mul_f64(unsettled_file_count as f64).max(IDLE_POLL_INTERVAL).min(self.pass_interval)
     }
 
-    /// The times are only a hint: a network volume caches them, and some file systems do not keep them.
     pub fn is_listing_due(&self, times: DirectoryTimes, now: Instant) -> bool {
-        self.listing.is_none_or(|(listed_times, due_time)| listed_times != times || now >= due_time)
+        self.listing.is_none_or(|listing| listing.is_due(&times, now))
     }
 
     pub fn record_listing(&mut self, times: DirectoryTimes, item_count: usize, now: Instant) {
-        let delay = LISTING_DELAY_PER_ITEM.mul_f64(item_count as f64).max(self.pass_interval);
-        let is_unchanged = self.listing.is_some_and(|(listed_times, _)| listed_times == times);
-        self.listing = Some((times, now + if is_unchanged { delay } else { delay.min(TIMESTAMP_RESOLUTION) }));
+        self.listing = Some(ListingSchedule::new(times, self.listing, self.get_listing_delay(item_count), now));
+    }
+
+    /// Returns the time between two listings of `item_count` names that seem unchanged.
+    pub fn get_listing_delay(&self, item_count: usize) -> Duration {
+        LISTING_DELAY_PER_ITEM.mul_f64(item_count as f64).max(self.pass_interval)
+    }
+
+    pub fn is_listing_requested(&self) -> bool {
+        self.listing.is_none()
     }
 
     pub fn request_listing(&mut self) {

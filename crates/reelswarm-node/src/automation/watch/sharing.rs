@@ -6,14 +6,13 @@ use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::FileState;
-use reelswarm_media::{ExportState, find_latest_sequence, inspect_export};
+use reelswarm_media::{ExportState, find_latest_sequence, inspect_export, inspect_frames};
 use reelswarm_store::{FileIdentities, Fingerprint, LinkPolicy};
 
 use super::Watcher;
 use super::observation::{Observation, compute_sequence_delay};
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent};
 use crate::automation::Environment;
-use crate::automation::version_stacks::build_key;
 use crate::blocking::run_blocking;
 use crate::config::Label;
 use crate::data_directory::check_inner_volumes;
@@ -39,6 +38,9 @@ impl Watcher<'_> {
         if fingerprint.size_bytes == 0 || tokio::fs::symlink_metadata(path).await.is_ok_and(|item| item.is_symlink()) {
             return Ok(None);
         }
+        if !self.is_listed_in_tree(path).await? {
+            return Ok(None);
+        }
         if self.is_reserved(path).await? {
             // The record keeps the item private after the other watch is removed.
             self.set_record(path, ItemRecord::new(Some(fingerprint), ItemStatus::Existing));
@@ -59,11 +61,17 @@ impl Watcher<'_> {
             }
             observation.is_new_export = true;
         }
-        let inspect = move || Ok::<_, NodeError>((inspect_export(&item_path)?, find_latest_sequence(&item_path)?));
+        let Some((frame_paths, unchanged_duration)) = self.find_sibling_frames(path, observation)? else {
+            return Ok(None);
+        };
+        let inspect = move || match inspect_export(&item_path)? {
+            ExportState::Finished if !frame_paths.is_empty() => inspect_frames(frame_paths),
+            export_state => Ok((export_state, find_latest_sequence(&item_path)?)),
+        };
         let (export_state, sequence) = run_blocking(inspect).await?;
         let delay = sequence.map(|sequence| compute_sequence_delay(&sequence, self.rule.quiet_period));
         match export_state {
-            ExportState::Finished if delay > Some(observation.change_time.elapsed()) => {
+            ExportState::Finished if delay > Some(unchanged_duration) => {
                 observation.sequence_delay = delay;
                 return Ok(None);
             }
@@ -84,11 +92,12 @@ impl Watcher<'_> {
                 audience == self.context.environment.replica.read_log(|log| log.get_file_audience(file_id))
             })
         });
-        let origin = Some(self.rule.build_origin(&path.file_name().unwrap_or_default().to_string_lossy()));
+        let name = self.rule.get_item_name(path).to_string_lossy().into_owned();
+        let origin = Some(self.rule.build_origin(&name));
         let options = ShareOptions {
             recipients: Vec::new(),
             path: path.to_owned(),
-            name: None,
+            name: Some(name),
             tags,
             copy_count,
             link_policy,
@@ -130,12 +139,12 @@ impl Watcher<'_> {
     pub(super) async fn record_start(&mut self) -> Result<(), NodeError> {
         let Some(intent) = self.state.intent.take_if(|intent| intent.file_id.is_some()) else { return Ok(()) };
         self.state.sealing_intents.push(intent);
-        self.state.reconcile_with_log(&self.context.environment.replica);
+        self.state.reconcile_with_log(self.rule, &self.context.environment.replica);
         self.save_state().await
     }
 
     pub(super) fn is_sealing(&self, path: &Path) -> bool {
-        self.state.sealing_intents.iter().any(|intent| intent.path.file_name() == path.file_name())
+        self.state.sealing_intents.iter().any(|intent| *intent.path == *path)
     }
 
     /// Returns the index and the result of a share whose sealing has ended.
@@ -161,7 +170,7 @@ impl Watcher<'_> {
         let ShareIntent { path, fingerprint, files, has_same_files, is_first_version, file_id } = intent;
         let (catalog, file_id) = (&self.context.environment.catalog, file_id.expect("a sealing share has a file ID"));
         if is_first_version {
-            self.state.stacks.start_stack(&path, file_id);
+            self.state.stacks.start_stack(self.rule.get_item_name(&path), file_id);
         }
         if error.is_none() {
             let mut share = ItemShare { is_pending: true, files: Some(files), ..ItemShare::from_log(catalog, file_id) };
@@ -173,7 +182,7 @@ impl Watcher<'_> {
             self.set_record(&path, ItemRecord::new(Some(fingerprint), ItemStatus::Shared(Box::new(share))));
             self.state.shares.add_share(catalog, file_id, has_same_files);
         }
-        match self.observations.get_mut(&self.rule.directory.join(path.file_name().unwrap_or_default())) {
+        match self.observations.get_mut(&*path) {
             Some(observation) => observation.record_attempt(error.clone(), error.is_some()),
             // The new record does not show that the item is absent.
             None => self.schedule.request_listing(),
@@ -193,7 +202,7 @@ impl Watcher<'_> {
         }
         self.is_dirty = true;
         let (key, has_failed) =
-            (build_key(path), file_state == FileState::Live && share_state == Ok(ShareState::Failed));
+            (self.rule.build_item_key(path), file_state == FileState::Live && share_state == Ok(ShareState::Failed));
         // An unknown entry was lost with the database before it had reached another device.
         if file_state == FileState::Unknown
             || (has_failed && self.select_replaced(path).is_none_or(|latest_id| latest_id == file_id))

@@ -22,7 +22,7 @@ use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, FileLookup, find_file};
-use crate::config::Label;
+use crate::config::{Label, Watch};
 use crate::data_directory::{ChangeTime, list_record_paths};
 use crate::error::NodeError;
 use crate::jobs::get_expected_content;
@@ -69,6 +69,9 @@ pub(crate) struct WatchState {
     pub(super) stacks: VersionStacks,
     /// The content fingerprints that an earlier release had handled. They apply to items without a record.
     pub(super) migrated_versions: BTreeSet<Digest>,
+    /// The volumes that were mounted inside the tree of a recursive watch at its latest listing, by their keys.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) inner_volumes: BTreeMap<String, DirectoryIdentity>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,6 +119,8 @@ pub(super) enum HoldReason {
     PossibleCopy,
     RepeatedContent,
     SubscriptionOutput,
+    /// Only a recursive watch has it, so an earlier release never reads it.
+    Moved,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -183,6 +188,7 @@ impl HoldReason {
             Self::PossibleCopy => "only its times are known to have changed",
             Self::RepeatedContent => "it equals an earlier state that was retracted, replaced or never shared",
             Self::SubscriptionOutput => "it is the output of a subscription",
+            Self::Moved => "it has only moved within the tree",
         }
     }
 }
@@ -224,6 +230,7 @@ impl WatchState {
             shares: ShareVersions::default(),
             stacks: VersionStacks::default(),
             migrated_versions: BTreeSet::new(),
+            inner_volumes: BTreeMap::new(),
         }
     }
 
@@ -345,7 +352,7 @@ impl WatchState {
 
     /// Accounts for this device's share numbers that are not in `known_numbers`. One of them may be that of an `intent`
     /// whose file ID was not stored. Returns whether `self` has changed.
-    pub(super) fn reconcile_with_log(&mut self, replica: &ReplicaHandle) -> bool {
+    pub(super) fn reconcile_with_log(&mut self, rule: &Watch, replica: &ReplicaHandle) -> bool {
         let device_id = replica.device_id();
         replica.read_replica(|replica| {
             let (log, run_id) = (replica.log(), replica.get_run_id());
@@ -370,8 +377,7 @@ impl WatchState {
             files.sort_by_key(|file| (file.shared_at_unix_seconds, file.file_id.share_number().counter));
             for file in files {
                 let name = file.name;
-                let is_source =
-                    |intent: &mut ShareIntent| intent.path.file_name().unwrap_or_default().to_string_lossy() == name;
+                let is_source = |intent: &mut ShareIntent| rule.get_item_name(&intent.path).to_string_lossy() == name;
                 if let Some(intent) = intent.take_if(is_source) {
                     self.intent = Some(ShareIntent { file_id: Some(file.file_id), ..intent });
                 } else if file.file_id.share_number().run_id != run_id

@@ -95,8 +95,12 @@ const list = new VirtualList({
 });
 
 function getQuery() {
+  const text = searchInput.value.trim();
+  // A final slash selects a directory of a tree.
+  const isPrefix = /[^/]\/$/.test(text);
   return {
-    search: searchInput.value.trim(),
+    search: isPrefix ? "" : text,
+    prefix: isPrefix ? text : undefined,
     tag: parseTags(tagInput.value)
       .map((tag) => `*${tag}*`)
       .join(),
@@ -173,8 +177,8 @@ function revealNewFile() {
 }
 
 function renderResults() {
-  const { search, tag, project, sharer, is_held } = JSON.parse(results.queryKey);
-  const isFiltered = search || tag || project || sharer || is_held;
+  const { search, prefix, tag, project, sharer, is_held } = JSON.parse(results.queryKey);
+  const isFiltered = search || prefix || tag || project || sharer || is_held;
   summary.textContent = formatCount(results.match_count, isFiltered ? "matching file" : "file");
   const message = isFiltered
     ? createEmptyState("search", "No matching files", "Try fewer words, or clear the filters.")

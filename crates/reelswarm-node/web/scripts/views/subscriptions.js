@@ -26,13 +26,14 @@ const SUBSCRIPTIONS = {
   title: "Subscriptions",
   icon: "subscriptions",
   explanation: "A subscription fetches every matching share into a directory, and never overwrites a file.",
-  describeRule: ({ pattern, tag, sharer, project, addressed }, isSharerRemoved) => [
+  describeRule: ({ pattern, tag, sharer, project, addressed, preserve_paths }, isSharerRemoved) => [
     "Fetch",
     pattern ?? "every share",
     project && `in project ${project}`,
     tag && `tagged ${tag}`,
     sharer && `from ${formatSharer(sharer, isSharerRemoved)}`,
     addressed && "that is sent to this device",
+    preserve_paths && "and keep its path",
   ],
 };
 const WATCHES = {
@@ -40,9 +41,10 @@ const WATCHES = {
   title: "Watched directories",
   icon: "directory",
   explanation: "Every finished export in a watched directory is shared with the whole group, or with one project.",
-  describeRule: ({ pattern, tags, project, everyone }) => [
+  describeRule: ({ pattern, tags, project, everyone, recursive }) => [
     "Share",
     pattern ?? "every export",
+    recursive && "at any depth",
     tags.length && `as ${tags.join(", ")}`,
     (project || everyone) && `with ${describeAudience({ project })}`,
   ],
@@ -144,6 +146,7 @@ function openSubscriptionDialog() {
   const tagInput = createInput({ placeholder: "Any tag" });
   const sharerInput = createInput({ placeholder: "Any member" });
   const addressedInput = createInput({ type: "checkbox" });
+  const pathsInput = createInput({ type: "checkbox" });
   const { select: projectSelect, loadProjects } = createProjectFilter({}, (project) => project.name);
   const projectField = createField("Project", projectSelect);
   projectField.hidden = true;
@@ -154,11 +157,15 @@ function openSubscriptionDialog() {
     directoryLabel: "Output directory",
     submitLabel: "Subscribe",
     fields: [projectField, createField("Tag", tagInput), createField("Sharer", sharerInput)],
-    options: [createElement("label.inline", {}, addressedInput, "Inbox: only what is sent to this device")],
+    options: [
+      createElement("label.inline", {}, addressedInput, "Inbox: only what is sent to this device"),
+      createElement("label.inline", {}, pathsInput, "Preserve paths: recreate the sharer’s subdirectories"),
+    ],
     getParameters: () => ({
       tag: readOptionalText(tagInput),
       sharer: readOptionalText(sharerInput),
       addressed: addressedInput.checked,
+      preserve_paths: pathsInput.checked,
       project: projectSelect.value || undefined,
     }),
   });
@@ -172,6 +179,7 @@ function openWatchDialog() {
     title: "Seconds, or a number with s, min or h",
   });
   const followLinksInput = createInput({ type: "checkbox" });
+  const recursiveInput = createInput({ type: "checkbox" });
   openRuleDialog({
     kind: WATCHES,
     title: "Watch a directory",
@@ -179,11 +187,15 @@ function openWatchDialog() {
     submitLabel: "Watch",
     audience: createAudienceField(),
     fields: [createField("Tags", tagsInput), createField("Quiet period", quietPeriodInput)],
-    options: [createLinkOption(followLinksInput)],
+    options: [
+      createElement("label.inline", {}, recursiveInput, "Recursive: share each file and frame sequence by itself"),
+      createLinkOption(followLinksInput),
+    ],
     getParameters: () => ({
       tags: parseTags(tagsInput.value),
       quiet_period: readOptionalText(quietPeriodInput)?.replace(/\d$/, "$&s"),
       follow_links: followLinksInput.checked,
+      recursive: recursiveInput.checked,
     }),
   });
 }
