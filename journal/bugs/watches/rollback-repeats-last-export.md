@@ -1,4 +1,4 @@
-# A rollback shares the last export twice (open)
+# A rollback shares the last export twice
 
 ## Found
 
@@ -7,22 +7,19 @@ Without rollbacks, 11 kills and 3 full disks during 260 exports gave no duplicat
 
 ## Cause
 
-By reading the code: a share stays in `sealing_intents` until the watch records its outcome, which can wait for the inspection of the next item.
+A share stays in `sealing_intents` until the watch records its outcome, which waits for the hash of a directory or the inspection of the next item.
 `8964bde` ignores that field, and `known_numbers` already accounts for the share.
 
 ## Fix
 
-None. It is in the known issues.
+The stop, which rewrites each state anyway, records every share that the log has as sealed. An own entry enters the log only when it is durable.
+One remaining share moves to `intent`, which `8964bde` reads, because the daemon's last write can have stored its entry. A directory that is recorded in this way has no digest.
 
 ## Test
 
-None, since the window is short on an idle host.
+`tests/scenarios/upgrades/rollback_repeats_no_export_of_watch.py` stops the daemon while it hashes a directory of 100 MB. It listed one export twice before the fix.
 
 ## Attempts and wrong guesses
 
-Not built: the stop could move one share into `intent`, which that release reads, but there are up to four. Without their numbers in `known_numbers`,
-it might hold an export whose sealing the stop has interrupted, which is worse than a duplicate.
-
-## Cost
-
-None.
+The window was thought too short for a test. Recording every unfinished share as pending, without the log, was rejected by reading `8964bde`:
+it takes an abandoned share for a finished one, and would never share that export.

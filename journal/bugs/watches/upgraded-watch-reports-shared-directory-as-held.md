@@ -13,8 +13,16 @@ A migrated directory has no digest, so a change of only its ctimes cannot be tol
 
 ## Fix
 
-Not fixed, and not tried. The migration could hash each directory once, which would read every export again.
+The watch compares the directory with its share, as a job does with an existing output, and then records a digest. If no holder delivers the share in time, it is held as before.
+
+| Rejected | Why |
+|---|---|
+| Hash each directory at the migration | Every upgrade would read every export again |
+| Compare the packed stream with the digest in the log | Needs no holder, but covers the executable bit, so `chmod -R 775` would differ |
+| Trust equal sizes and mtimes | Misses an edit that keeps the mtime |
+
+The comparison downloads a share that this device no longer stores. The share's table of digests could avoid that.
 
 ## Test
 
-`tests/scenarios/upgrades/xfail_upgraded_watch_knows_shared_directory_after_chmod.py` is expected to fail.
+`tests/scenarios/upgrades/upgraded_watch_knows_shared_directory_after_chmod.py`, which failed before the fix.

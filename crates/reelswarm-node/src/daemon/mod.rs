@@ -24,6 +24,7 @@ use self::network_settings::NetworkSettings;
 use self::startup_signals::StartupSignals;
 use crate::api::{self};
 use crate::automation::compact_watch_states;
+use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::data_directory::{DataDirectory, DeviceIdentity, StoredIdentity, wait_for_identity};
 use crate::error::NodeError;
@@ -58,20 +59,19 @@ pub fn run_daemon(directory: &DataDirectory, enroll: impl FnOnce() -> Result<(),
     let runtime = runtime.map_err(|error| NodeError::other(format!("cannot start the runtime: {error}")))?;
     let result = runtime.block_on(run_node(directory, &identity, &config, startup_signals));
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
-    if result.is_ok()
-        && let Err(error) = compact_watch_states(directory)
-    {
+    if let Err(error) = compact_watch_states(directory, &result?) {
         tracing::warn!(%error, "cannot compact the state of a watch");
     }
-    result
+    Ok(())
 }
 
+/// Returns the catalog, which no longer changes.
 async fn run_node(
     directory: &DataDirectory,
     identity: &DeviceIdentity,
     config: &Config,
     startup_signals: StartupSignals,
-) -> Result<(), NodeError> {
+) -> Result<Catalog, NodeError> {
     let mut terminate_signal = signal(SignalKind::terminate()).map_err(NodeError::other)?;
     let mut interrupt_signal = signal(SignalKind::interrupt()).map_err(NodeError::other)?;
     let reload_signal = signal(SignalKind::hangup()).map_err(NodeError::other)?;
@@ -116,7 +116,7 @@ async fn run_node(
         Ok(()) => tracing::info!("daemon stopped"),
         Err(error) => tracing::warn!(%error, "daemon stopped; it will fetch some pieces and entries again"),
     }
-    result
+    result.map(|()| components.catalog.clone())
 }
 
 /// macOS starts processes with a soft limit of 256 descriptors.

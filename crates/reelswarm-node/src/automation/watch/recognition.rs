@@ -4,10 +4,12 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{Digest, FileId, ShareKind};
+use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_store::{Fingerprint, compute_content_digest};
+use tokio::time::timeout;
 
 use super::Watcher;
 use super::directory::{DirectoryIdentity, DirectoryMatch};
@@ -19,6 +21,10 @@ use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, i
 
 /// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
 const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
+/// A watch waits this long for a holder of a share with which it compares a directory.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
+/// The watch shares nothing during that comparison, so it abandons a slower one.
+const MIN_COMPARISON_BYTES_PER_SECOND: u64 = 10_000_000;
 
 impl Watcher<'_> {
     /// Whether the directory, the volume or this device's shares have changed in a way that the state cannot account for.
@@ -210,6 +216,12 @@ impl Watcher<'_> {
                             hold(HoldReason::RepeatedContent)
                         }
                     }
+                    ItemStatus::Shared(share)
+                        if has_same_time && self.has_shared_content(path, share, fingerprint).await =>
+                    {
+                        let digest = Some(self.hash_item(path).await?);
+                        Ok(Some(ItemStatus::Shared(Box::new(ItemShare { digest, ..(**share).clone() }))))
+                    }
                     // A file other than the latest one has another mtime.
                     ItemStatus::Existing if has_same_time && fingerprint.coarse_times != recorded.coarse_times => {
                         hold(HoldReason::PossibleCopy)
@@ -237,6 +249,22 @@ impl Watcher<'_> {
             _ if self.is_in_subscription_output(path, fingerprint).await? => hold(HoldReason::SubscriptionOutput),
             _ => Ok(None),
         }
+    }
+
+    /// Compares a directory whose record has no digest, as after an upgrade, with its share. That can be on other devices,
+    /// so the result is also false if they do not deliver it in time.
+    async fn has_shared_content(&self, path: &Path, share: &ItemShare, fingerprint: &Fingerprint) -> bool {
+        let transfers = &self.context.environment.transfers;
+        let Ok(Ok(_listing)) =
+            timeout(LISTING_TIMEOUT, transfers.read_listing(share.file_id, TrafficClass::default())).await
+        else {
+            return false;
+        };
+        let patterns = ["*".to_owned().try_into().expect("it is a valid pattern")];
+        let comparison = Box::pin(transfers.compare_selection(share.file_id, path, &patterns, false));
+        let max_duration =
+            LISTING_TIMEOUT + Duration::from_secs(fingerprint.size_bytes / MIN_COMPARISON_BYTES_PER_SECOND);
+        matches!(timeout(max_duration, comparison).await, Ok(Ok(_)))
     }
 
     /// The files inside a delivered directory keep the mtimes of their source, so only that directory shows what they are.

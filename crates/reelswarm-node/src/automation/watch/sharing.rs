@@ -131,8 +131,8 @@ impl Watcher<'_> {
             None => false,
         };
         let files = self.rule.read_item(path, FileIdentities::read).await?;
-        let path = LocalPath::resolve(path).map_err(NodeError::other)?;
-        Ok(ShareIntent { path, fingerprint, files, has_same_files, is_first_version, file_id: None })
+        let (key, path) = (Some(self.rule.build_item_key(path)), LocalPath::resolve(path).map_err(NodeError::other)?);
+        Ok(ShareIntent { path, key, fingerprint, files, has_same_files, is_first_version, file_id: None })
     }
 
     /// Stores the file ID of the share that has just started, or that a restart has found.
@@ -167,21 +167,14 @@ impl Watcher<'_> {
     }
 
     async fn record_outcome(&mut self, intent: ShareIntent, error: Option<NodeError>) -> Result<(), NodeError> {
-        let ShareIntent { path, fingerprint, files, has_same_files, is_first_version, file_id } = intent;
-        let (catalog, file_id) = (&self.context.environment.catalog, file_id.expect("a sealing share has a file ID"));
-        if is_first_version {
-            self.state.stacks.start_stack(self.rule.get_item_name(&path), file_id);
+        let (catalog, path) = (&self.context.environment.catalog, intent.path.clone());
+        let mut share = intent.file_id.filter(|_| error.is_none()).map(|file_id| ItemShare::from_log(catalog, file_id));
+        if let Some(share) = share.as_mut().filter(|share| share.digest.is_none()) {
+            let digest = self.hash_item(&path).await.ok();
+            let is_unchanged = self.rule.inspect_item(&path).await.is_ok_and(|actual| actual == intent.fingerprint);
+            share.digest = digest.filter(|_| is_unchanged);
         }
-        if error.is_none() {
-            let mut share = ItemShare { is_pending: true, files: Some(files), ..ItemShare::from_log(catalog, file_id) };
-            if share.digest.is_none() {
-                let digest = self.hash_item(&path).await.ok();
-                let is_unchanged = self.rule.inspect_item(&path).await.is_ok_and(|actual| actual == fingerprint);
-                share.digest = digest.filter(|_| is_unchanged);
-            }
-            self.set_record(&path, ItemRecord::new(Some(fingerprint), ItemStatus::Shared(Box::new(share))));
-            self.state.shares.add_share(catalog, file_id, has_same_files);
-        }
+        self.state.record_share(catalog, intent, share);
         match self.observations.get_mut(&*path) {
             Some(observation) => observation.record_attempt(error.clone(), error.is_some()),
             // The new record does not show that the item is absent.

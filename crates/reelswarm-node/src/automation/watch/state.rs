@@ -18,7 +18,7 @@ use super::state_file::list_state_paths;
 use crate::automation::Environment;
 use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
 use crate::automation::tracked_map::TrackedMap;
-use crate::automation::version_stacks::VersionStacks;
+use crate::automation::version_stacks::{VersionStacks, build_key};
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
 use crate::catalog::{Catalog, FileLookup, find_file};
@@ -126,6 +126,9 @@ pub(super) enum HoldReason {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ShareIntent {
     pub path: LocalPath,
+    /// The key of the item. An earlier release omits it, and has only items directly in the directory.
+    #[serde(default)]
+    pub key: Option<String>,
     pub fingerprint: Fingerprint,
     pub files: FileIdentities,
     /// The item still has every file of its previous share.
@@ -332,6 +335,31 @@ impl WatchState {
             });
         };
         self.shares.retract_premature_shares(environment, forget_version).await
+    }
+
+    /// Records the outcome of `intent`. `share` is `None` if its sealing has failed.
+    pub(super) fn record_share(&mut self, catalog: &Catalog, intent: ShareIntent, share: Option<ItemShare>) {
+        let key = intent.key.unwrap_or_else(|| build_key(intent.path.file_name().unwrap_or_default().as_ref()));
+        if intent.is_first_version {
+            self.stacks.0.insert(key.clone(), intent.file_id.expect("a sealing share has a file ID"));
+        }
+        if let Some(share) = share {
+            self.shares.add_share(catalog, share.file_id, intent.has_same_files);
+            let share = Box::new(ItemShare { is_pending: true, files: Some(intent.files), ..share });
+            self.replace_record(key, ItemRecord::new(Some(intent.fingerprint), ItemStatus::Shared(share)));
+        }
+    }
+
+    /// Records the sealed shares of a stopped daemon. An earlier release ignores `sealing_intents`, and would repeat them.
+    pub(super) fn settle_intents(&mut self, catalog: &Catalog) {
+        for intent in std::mem::take(&mut self.sealing_intents) {
+            match intent.file_id.filter(|file_id| matches!(catalog.get_file(*file_id), FileLookup::Shared(_))) {
+                Some(file_id) => self.record_share(catalog, intent, Some(ItemShare::from_log(catalog, file_id))),
+                // The last write of the daemon may have stored its entry. Every release follows `intent` to its end.
+                None if self.intent.is_none() => self.intent = Some(intent),
+                None => self.sealing_intents.push(intent),
+            }
+        }
     }
 
     pub(super) fn replace_record(&mut self, key: String, record: ItemRecord) {

@@ -15,6 +15,7 @@ use crate::automation::tracked_map::TrackedMap;
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
+use crate::catalog::Catalog;
 use crate::config::{RuleDefinition, Watch};
 use crate::data_directory::{
     DataDirectory, decode_json_records, decode_line, describe_io_error, encode_json_record, list_record_paths,
@@ -117,12 +118,13 @@ impl StateWriter {
 }
 
 /// Rewrites the state files of a stopped daemon as snapshots, which are all that an earlier release can read.
-pub(crate) fn compact_watch_states(directory: &DataDirectory) -> Result<(), NodeError> {
+pub(crate) fn compact_watch_states(directory: &DataDirectory, catalog: &Catalog) -> Result<(), NodeError> {
     for path in list_state_paths(&directory.path().join(Watch::PLURAL_NAME))? {
         let content = fs::read(&path).map_err(describe_io_error("read", &path))?;
-        if !split_snapshot(&content).1.is_empty()
-            && let Some(state) = WatchState::decode_file(&content, &path)?
+        if let Some(mut state) = WatchState::decode_file(&content, &path)?
+            && !(split_snapshot(&content).1.is_empty() && state.sealing_intents.is_empty())
         {
+            state.settle_intents(catalog);
             replace_private_file(&path, &encode_json_record(&state)).map_err(describe_io_error("write", &path))?;
         }
     }

@@ -1,0 +1,3 @@
+# Trees
+
+The design of `watch --recursive` and `subscribe --preserve-paths` is in [the manual](../docs/trees.md).
