@@ -1,4 +1,4 @@
-"""Measures a watch over many items, or a subscription to many files on a stalled link. Prints one JSON line."""
+"""Measures a watch over many items, a new clip in a tree, or a subscription on a stalled link. Prints one JSON line."""
 
 import argparse
 import os
@@ -14,10 +14,14 @@ from bench.concurrency import map_concurrently, wait_until
 from bench.network import UNLIMITED_LINK, Site
 from bench.report import Result
 from bench.testbed import Testbed, parse_count, run_benchmark
-from bench.usage import read_io_counter, read_process_usage
+from bench.usage import read_cpu_s, read_io_counter, read_process_usage
 
 NEW_ITEM_COUNT = 20
 MANUAL_FETCH_COUNT = 10
+CLIPS_PER_DIRECTORY = 100
+CLIP_BYTES = 100_000
+NEW_CLIP_BYTES = 10_000_000
+IDLE_DURATION_S = 10
 # Lets a new rule finish its first pass.
 SETTLING_DELAY_S = 10
 
@@ -53,6 +57,48 @@ def measure_watch(arguments: argparse.Namespace, testbed: Testbed) -> Result:
     }
 
 
+def measure_tree(arguments: argparse.Namespace, testbed: Testbed) -> Result:
+    cluster = StorageGroup(testbed, arguments, []).cluster
+    testbed.start_group()
+    sharer, subscriber = cluster.hosts[1:3]
+    cluster.run_json(subscriber, "drain")
+    pid, show = cluster.processes[sharer.index].pid, testbed.source_directory / "show"
+    (output_directory := cluster.directories[subscriber.index] / "outputs").mkdir()
+    for index in range(arguments.count):
+        (directory := show / f"day{index // CLIPS_PER_DIRECTORY}").mkdir(parents=True, exist_ok=True)
+        (directory / f"clip{index}.bin").write_bytes(os.urandom(CLIP_BYTES))
+
+    def list_outputs(pattern: str) -> list[Path]:
+        return list(output_directory.glob(f"show*/day*/{pattern}"))
+
+    def sum_output_bytes() -> int:
+        return sum(path.stat().st_size for path in list_outputs("*.bin"))
+
+    options = ([], []) if arguments.one_share else (["--preserve-paths"], ["--recursive"])
+    cluster.run_json(subscriber, "subscribe", output_directory, *options[0])
+    cluster.run_json(sharer, "watch", show.parent, "--quiet-period", "1s", "--include-existing", *options[1])
+    first_s = wait_until(lambda: len(list_outputs("*.bin")) == arguments.count, arguments.timeout_s, "the tree", 1)
+    time.sleep(SETTLING_DELAY_S)
+    start_cpu_s = read_cpu_s(pid)
+    time.sleep(IDLE_DURATION_S)
+    idle_cpu_s, traffic = read_cpu_s(pid) - start_cpu_s, testbed.network.read_traffic()
+    read_bytes, output_bytes = read_io_counter(pid, "rchar"), sum_output_bytes()
+    (show / "day0" / "new.bin").write_bytes(os.urandom(NEW_CLIP_BYTES))
+    delay_s = wait_until(lambda: bool(list_outputs("new.bin")), arguments.timeout_s, "the new clip", 0.05)
+    time.sleep(SETTLING_DELAY_S)
+    received_bytes = testbed.network.read_traffic().hosts[subscriber.index].down - traffic.hosts[subscriber.index].down
+    if any(path.read_bytes() != (show / path.parent.name / path.name).read_bytes() for path in list_outputs("*.bin")):
+        raise RuntimeError("an output differs from its source")
+    return {
+        "first_delivery_s": first_s,
+        "idle_core_share": idle_cpu_s / IDLE_DURATION_S,
+        "clip_delay_s": delay_s,
+        "sharer_read_mb": (read_io_counter(pid, "rchar") - read_bytes) / 1e6,
+        "subscriber_received_mb": received_bytes / 1e6,
+        "subscriber_output_mb": (sum_output_bytes() - output_bytes) / 1e6,
+    }
+
+
 def measure_subscription(arguments: argparse.Namespace, testbed: Testbed) -> Result:
     group = StorageGroup(testbed, arguments, [])
     cluster, (host, *sharers) = group.cluster, group.workstations
@@ -82,10 +128,11 @@ def measure_subscription(arguments: argparse.Namespace, testbed: Testbed) -> Res
 
 
 def main() -> int:
-    measurements = {"watch": measure_watch, "subscription": measure_subscription}
+    measurements = {"watch": measure_watch, "tree": measure_tree, "subscription": measure_subscription}
     parser = create_catalog_parser(__doc__)
     parser.add_argument("rule", choices=measurements)
     parser.add_argument("--count", type=parse_count, default=50_000, help="of items or files")
+    parser.add_argument("--one-share", action="store_true", help="shares the tree as one directory")
     arguments = parser.parse_args()
     sites = [Site(UNLIMITED_LINK, [UNLIMITED_LINK] * 5)]
     return run_benchmark(arguments, sites, partial(measurements[arguments.rule], arguments))
