@@ -18,6 +18,7 @@ from faulttest.checker.report import report_history
 from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
+from faulttest.mounts import MountDriver
 from faulttest.outputs_scenario import driver as outputs
 from faulttest.projects import ProjectDriver
 from faulttest.theft import TheftDriver
@@ -53,6 +54,8 @@ SCENARIOS = {
     "seals": Scenario(seals.SealDriver, seals.select_profile, 8),
     # Four devices share, and two are storage devices.
     "versions": Scenario(VersionDriver, settings.select_profile_without_quota, 12),
+    # Five have a fault of their mount in each round.
+    "mounts": Scenario(MountDriver, settings.select_profile_without_quota, 8),
     # Two are gateways, and six are laptops.
     "gateways": Scenario(gateways.GatewayDriver, gateways.select_profile, 12, 3),
     # Two are storage devices, and eight others each run one case of a damaged staging.

@@ -63,12 +63,15 @@ class Node:
     def member(self) -> str:
         return get_member_name(self.device)
 
+    def build_command(self, *arguments: object) -> list[str]:
+        return self._cluster.build_command(self.host, *arguments)
+
     def run_command(
         self, *arguments: object, phase: Phase = Phase.LOAD, kill_after_s: float = CLIENT_TIMEOUT_S, **context: Any
     ) -> Call:
         """Runs the command line on this machine and records the call."""
         device, start = self.device, self._history.get_time()
-        command = self._cluster.build_command(self.host, *arguments)
+        command = self.build_command(*arguments)
         try:
             result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=kill_after_s)
             exit_code, stdout, stderr = result.returncode, result.stdout, result.stderr

@@ -24,7 +24,7 @@ def check_version_lists(model: Model) -> Iterator[Violation]:
         actual = [version["name"] for version in call.reply["versions"]]
         file_ids, tag = model.list_version_ids(call.operand), model.shares[call.operand].tag
         required = {model.shares[file_id].name for file_id in file_ids if _is_known_live(model, file_id, call)}
-        excluded = {model.shares[file_id].name for file_id in file_ids if _is_known_retracted(model, file_id, call)}
+        excluded = {model.shares[file_id].name for file_id in file_ids if is_known_retracted(model, file_id, call)}
         sources = [share.context["source"] for share in model.calls["share"]]
         names = required.union(actual) - excluded
         expected = [source["name"] for source in sources if source["tag"] == tag and source["name"] in names]
@@ -39,7 +39,7 @@ def check_latest_versions(model: Model) -> Iterator[Violation]:
         file_ids = model.list_version_ids(call.operand)
         live_indexes = [index for index, file_id in enumerate(file_ids) if _is_known_live(model, file_id, call)]
         later_ids = file_ids[max(live_indexes, default=0) :]
-        expected_ids = [file_id for file_id in later_ids if not _is_known_retracted(model, file_id, call)]
+        expected_ids = [file_id for file_id in later_ids if not is_known_retracted(model, file_id, call)]
         if call.is_success and call.reply["file_id"] not in expected_ids:
             yield Violation(call, f"--latest fetched {call.reply['file_id']}, expected one of {expected_ids}")
 
@@ -67,7 +67,7 @@ def check_playback_addresses(model: Model) -> Iterator[Violation]:
         file_id, status, phase = (event.details[key] for key in ("file_id", "status", "phase"))
         if phase == Phase.LOAD and status in (None, HTTPStatus.NOT_FOUND):
             continue
-        if _is_known_retracted(model, file_id, event):
+        if is_known_retracted(model, file_id, event):
             is_valid = status == HTTPStatus.GONE
         elif phase == Phase.VERIFY:
             is_valid = _is_complete(event)
@@ -146,6 +146,6 @@ def _is_known_live(model: Model, file_id: str, call: Call) -> bool:
     return share.must_exist_during(call) and model.get_propagation_time(share.saved_time) < call.start
 
 
-def _is_known_retracted(model: Model, file_id: str, record: Call | Event) -> bool:
+def is_known_retracted(model: Model, file_id: str, record: Call | Event) -> bool:
     times = (call.end for call in model.calls["retract"] if call.is_success and call.operand == file_id)
     return model.get_propagation_time(next(times, math.inf)) < record.start

@@ -22,7 +22,10 @@ EXPECTED_FAILURE_PREFIX = "xfail_"
 EARLIER_BINARY_VARIABLE = "REELSWARM_EARLIER_BINARY"
 EARLIER_RELEASES = ("62e5c46", "8964bde")
 # A script whose source matches the pattern needs the device.
-DEVICE_PATTERNS = {"/dev/fuse": "bindfs|sshfs|exfat|ntfs", "/dev/loop-control": "-o loop|losetup|mount_ext4"}
+DEVICE_PATTERNS = {
+    "/dev/fuse": "bindfs|sshfs|exfat|ntfs|mount_files",
+    "/dev/loop-control": "-o loop|losetup|mount_ext4",
+}
 
 
 class Verdict(StrEnum):

@@ -40,6 +40,11 @@ impl FileSnapshot {
         files.filter_map(|(state, entry)| Some(FileMatch { state: *state, entry, view: entry.view_file()? }))
     }
 
+    /// Returns `true` only if no file has changed between the two snapshots. It compares no entries.
+    pub fn has_same_shards(&self, other: &Self) -> bool {
+        self.shards.iter().zip(&other.shards).all(|(left, right)| Arc::ptr_eq(left, right))
+    }
+
     /// The order is unspecified.
     pub fn iter_project_files(&self) -> impl Iterator<Item = &ProjectFile> {
         self.project_shards.iter().flat_map(|shard| shard.iter())

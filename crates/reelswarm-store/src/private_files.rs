@@ -5,6 +5,8 @@
 use std::fs;
 use std::path::Path;
 
+use reelswarm_sys::{MOUNT_NAME, list_named_mounts};
+
 use crate::error::{IoContext, Result, StoreError};
 use crate::system_names::matches_any_pattern;
 
@@ -26,13 +28,21 @@ const PRIVATE_NAMES: &[&str] = &[
     "web-page.html",
 ];
 
-/// Fails if `path` is a data directory, or is or lies in one of its private items.
+/// Fails if `path` is a data directory, or is or lies in one of its private items or a `reelswarm mount`.
 pub fn check_not_private(path: &Path) -> Result<()> {
     let path = fs::canonicalize(path).add_context("open", path)?;
+    check_no_mount(|mount_point| path.starts_with(mount_point))?;
     if is_data_directory(&path) {
         return Err(build_refusal(&path));
     }
     path.ancestors().try_for_each(check_item_not_private)
+}
+
+/// Fails if the mount point of a `reelswarm mount` passes `is_refused`. A share would give its files to another audience.
+pub(crate) fn check_no_mount(is_refused: impl Fn(&Path) -> bool) -> Result<()> {
+    let reason = "it is a mount of the group's files, which are already shared; use `reshare` or `send`";
+    let mount_point = list_named_mounts(MOUNT_NAME).into_iter().find(|mount_point| is_refused(mount_point));
+    mount_point.map_or(Ok(()), |path| Err(StoreError::UnsupportedSource { path, reason: reason.into() }))
 }
 
 /// Makes no system call unless `path` has the name of a private item.

@@ -31,7 +31,8 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags, SeekFrom};
 use rustix::io::Errno;
 
 pub use mounts::{
-    find_device_root, find_mount_point, is_mounted, may_store_zeros_as_holes, read_mount_id, read_mount_table,
+    MOUNT_NAME, find_device_root, find_mount_point, is_mounted, is_own_thread, list_named_mounts,
+    may_store_zeros_as_holes, read_mount_id, read_mount_table,
 };
 pub use serial_number::read_serial_number;
 pub use slab::SlabSlot;

@@ -4,6 +4,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+/// The source of a `reelswarm mount` in the table of mounts.
+pub const MOUNT_NAME: &str = "reelswarm";
+
 /// Returns the highest ancestor of the canonical `path` that has the same device number.
 pub fn find_device_root(path: &Path) -> io::Result<&Path> {
     let device_number = path.metadata()?.dev();
@@ -21,10 +24,26 @@ pub fn find_mount_point(path: &Path) -> io::Result<&Path> {
 
 /// Returns the mount points of a table in the format of fstab(5). A system without that table has none.
 pub fn read_mount_table(table_path: &str) -> Vec<PathBuf> {
+    select_mount_points(table_path, |_| true)
+}
+
+/// Returns the mount points whose source is `source_name`. Only Linux has any.
+pub fn list_named_mounts(source_name: &str) -> Vec<PathBuf> {
+    select_mount_points("/proc/self/mounts", |source| source == source_name)
+}
+
+/// Whether `id`, which FUSE reports for a request, is that of this process or, on Linux, of one of its threads.
+pub fn is_own_thread(id: u32) -> bool {
+    id == std::process::id() || Path::new(&format!("/proc/self/task/{id}")).exists()
+}
+
+fn select_mount_points(table_path: &str, is_source_selected: impl Fn(&str) -> bool) -> Vec<PathBuf> {
     let content = fs::read(table_path).unwrap_or_default();
     let text = String::from_utf8_lossy(&content);
     let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
-    lines.filter_map(|line| Some(line.split_ascii_whitespace().nth(1)?.replace("\\040", " ").into())).collect()
+    let rows = lines.map(str::split_ascii_whitespace);
+    let mount_points = rows.filter_map(|mut row| is_source_selected(row.next()?).then(|| row.next())?);
+    mount_points.map(|mount_point| mount_point.replace("\\040", " ").into()).collect()
 }
 
 /// Whether a volume is mounted at the canonical `mount_point`.

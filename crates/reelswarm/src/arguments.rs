@@ -11,7 +11,7 @@ use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{
     AutomationCommand, DeliveryArguments, DevicesArguments, EnrollmentCommand, KeyStorageArguments, KeysCommand,
-    ProjectCommand, RecipientArguments, RequestsCommand, SendArguments, ServiceManager, SiteCommand,
+    MountArguments, ProjectCommand, RecipientArguments, RequestsCommand, SendArguments, ServiceManager, SiteCommand,
 };
 
 const HELP_FOOTER: &str = "\
@@ -75,6 +75,8 @@ pub enum Command {
     },
     /// Run this device's node in the foreground
     Daemon(DaemonArguments),
+    /// Show every readable file in a read-only directory, until interrupted
+    Mount(MountArguments),
     #[command(flatten)]
     Client(ClientCommand),
     /// Back up or restore the group's root key

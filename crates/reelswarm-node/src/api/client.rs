@@ -1,12 +1,13 @@
 //! A typed client of the local API. It starts no thread, so a command's start-up stays short.
 
-use std::cell::Cell;
 use std::fmt::Display;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::http::{Method, Request, Response, StatusCode};
+use futures_util::{Stream, TryStreamExt};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
@@ -25,18 +26,18 @@ const UNVERSIONED_API_RELEASE: &str = "0.1.0";
 
 pub struct Client {
     directory: DataDirectory,
-    is_offline: Cell<bool>,
-    is_isolated: Cell<bool>,
+    is_offline: AtomicBool,
+    is_isolated: AtomicBool,
 }
 
 impl Client {
     pub fn new(directory: DataDirectory) -> Self {
-        Self { directory, is_offline: Cell::new(false), is_isolated: Cell::new(false) }
+        Self { directory, is_offline: false.into(), is_isolated: false.into() }
     }
 
     /// With `is_offline`, every later request uses the daemon's local index, however old it is.
     pub fn set_offline(&self, is_offline: bool) {
-        self.is_offline.set(is_offline);
+        self.is_offline.store(is_offline, Ordering::Relaxed);
     }
 
     pub fn create_ticket(&self) -> io::Result<PublicationTicket> {
@@ -45,7 +46,7 @@ impl Client {
 
     /// Whether the daemon was isolated when it sent its latest reply.
     pub fn is_isolated(&self) -> bool {
-        self.is_isolated.get()
+        self.is_isolated.load(Ordering::Relaxed)
     }
 
     /// Sends `request` on a new connection. Dropping the future disconnects, which cancels the request.
@@ -55,18 +56,45 @@ impl Client {
 
     /// Like [`Self::send_request`], but does not decode a successful reply.
     pub async fn request_json(&self, request: impl ApiRequest) -> Result<Bytes, NodeError> {
-        let request = encode_request(&request, self.is_offline.get()).map_err(NodeError::other)?;
-        let stream = connect_socket(&self.directory).await.map_err(|error| self.describe_connect_error(&error))?;
-        let (mut sender, connection) = handshake(TokioIo::new(stream)).await.map_err(describe_disconnection)?;
-        let _connection_task = AbortOnDropHandle::new(tokio::spawn(connection));
+        let (mut sender, _connection_task) = self.connect_daemon().await?;
         // Both requests use one connection, so no other daemon can have started in between.
         check_daemon_version(&mut sender).await?;
-        let response = exchange_messages(&mut sender, request).await.map_err(describe_disconnection)?;
-        self.is_isolated.set(response.headers().contains_key(ISOLATED_HEADER));
+        read_body(self.submit_request(&mut sender, &request).await?).await
+    }
+
+    /// Returns the body of a successful reply while it arrives. The daemon may have any version, so that a
+    /// long-running client outlives an upgrade.
+    pub async fn open_stream<R: ApiRequest>(
+        &self,
+        request: &R,
+    ) -> Result<impl Stream<Item = io::Result<Bytes>> + use<R>, NodeError> {
+        let (mut sender, connection_task) = self.connect_daemon().await?;
+        let chunks = self.submit_request(&mut sender, request).await?.into_data_stream();
+        Ok(chunks.map_err(move |error| {
+            let _connection_task = &connection_task;
+            io::Error::other(error)
+        }))
+    }
+
+    async fn connect_daemon(&self) -> Result<(SendRequest<Body>, AbortOnDropHandle<hyper::Result<()>>), NodeError> {
+        let stream = connect_socket(&self.directory).await.map_err(|error| self.describe_connect_error(&error))?;
+        let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(describe_disconnection)?;
+        Ok((sender, AbortOnDropHandle::new(tokio::spawn(connection))))
+    }
+
+    /// Returns the body of a successful reply.
+    async fn submit_request(
+        &self,
+        sender: &mut SendRequest<Body>,
+        request: &impl ApiRequest,
+    ) -> Result<Body, NodeError> {
+        let request = encode_request(request, self.is_offline.load(Ordering::Relaxed)).map_err(NodeError::other)?;
+        let response = exchange_messages(sender, request).await?;
+        self.is_isolated.store(response.headers().contains_key(ISOLATED_HEADER), Ordering::Relaxed);
         if response.status().is_success() {
             Ok(response.into_body())
         } else {
-            Err(decode_reply::<ErrorReply>(response.body())?.error)
+            Err(decode_reply::<ErrorReply>(&read_body(response.into_body()).await?)?.error)
         }
     }
 
@@ -107,10 +135,10 @@ fn encode_request<R: ApiRequest>(request: &R, is_offline: bool) -> Result<Reques
 /// A daemon of another version could act on a request, and then send a reply that this client cannot decode.
 async fn check_daemon_version(sender: &mut SendRequest<Body>) -> Result<(), NodeError> {
     let request = Request::get(VERSION_PATH).header(HOST, "localhost").body(Body::empty()).map_err(NodeError::other)?;
-    let response = exchange_messages(sender, request).await.map_err(describe_disconnection)?;
+    let response = exchange_messages(sender, request).await?;
     let version = match response.status() {
         StatusCode::NOT_FOUND => UNVERSIONED_API_RELEASE.to_owned(),
-        _ => match decode_reply::<DaemonVersion>(response.body())?.version {
+        _ => match decode_reply::<DaemonVersion>(&read_body(response.into_body()).await?)?.version {
             version if version == BUILD_VERSION => return Ok(()),
             version => version,
         },
@@ -129,10 +157,13 @@ fn describe_disconnection(error: impl Display) -> NodeError {
 async fn exchange_messages(
     sender: &mut SendRequest<Body>,
     request: Request<Body>,
-) -> Result<Response<Bytes>, axum::BoxError> {
-    sender.ready().await?;
-    let (head, body) = sender.send_request(request).await?.into_parts();
-    Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
+) -> Result<Response<Body>, NodeError> {
+    sender.ready().await.map_err(describe_disconnection)?;
+    Ok(sender.send_request(request).await.map_err(describe_disconnection)?.map(Body::new))
+}
+
+async fn read_body(body: Body) -> Result<Bytes, NodeError> {
+    to_bytes(body, usize::MAX).await.map_err(describe_disconnection)
 }
 
 fn decode_reply<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {

@@ -13,6 +13,7 @@ mod handlers;
 pub mod item_messages;
 pub mod messages;
 mod metrics;
+pub mod mount_messages;
 mod peer_reports;
 mod playback;
 pub mod project_messages;
@@ -90,6 +91,7 @@ pub(crate) struct Services {
     metrics_error: Mutex<Option<String>>,
     web_page: web::WebPage,
     playback: playback::PlaybackServer,
+    mount: handlers::mount::MountState,
     effect_review: EffectReview,
 }
 
@@ -136,6 +138,7 @@ pub(crate) async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let (web_page, web_server) = web::WebPage::new(data_directory.clone());
     let services = Arc::new(Services {
         playback: playback::PlaybackServer::new(catalog.clone(), transfers.clone()),
+        mount: handlers::mount::MountState::default(),
         context,
         automation,
         fetcher,

@@ -16,11 +16,12 @@ use super::delivery_messages::{Delivery, GetDelivery, SendFile};
 use super::enrollment_messages::{ApproveMachines, ListWaitingMachines, MachineList};
 use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
-    automation, delivery, diagnosis, enrollment, fetching, fleet, membership, own_files, projects, queries, reading,
-    reports, requests, sharing, sites, storage, web_page,
+    automation, delivery, diagnosis, enrollment, fetching, fleet, membership, mount, own_files, projects, queries,
+    reading, reports, requests, sharing, sites, storage, web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
+use super::mount_messages::{FollowReadableFiles, OpenMountedFile, ReadMountedFile, StreamedReply};
 use super::project_messages::{
     AcceptRequest, AddProjectMembers, ChangedProject, CloseProject, CreateProject, GetProjectStatus, ListProjects,
     ListRequests, ProjectList, ProjectStatus, RemoveProjectMembers, RequestList, RequestSummary, RequireAudience,
@@ -122,6 +123,9 @@ define_routes! {
     POST "/v1/fetch"         FetchFile        => FetchedFile,               fetching::fetch_file;
     GET  "/v1/contents"      ListContents     => Contents,                  reading::list_contents;
     POST "/v1/play"          PlayFile         => PlaybackAddress,           reading::play_file;
+    GET  "/v1/mount/files"   FollowReadableFiles => StreamedReply,          mount::follow_files;
+    POST "/v1/mount/open"    OpenMountedFile  => EmptyReply,                mount::open_file;
+    POST "/v1/mount/read"    ReadMountedFile  => StreamedReply,             mount::read_file;
     GET  "/v1/jobs"          ListJobs         => JobList,                   fetching::list_jobs, Local;
     POST "/v1/jobs"          CreateJob        => Job,                       fetching::create_job;
     POST "/v1/jobs/update"   UpdateJob        => Job,                       fetching::update_job, Local;

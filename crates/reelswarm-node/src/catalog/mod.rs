@@ -15,6 +15,7 @@ mod member_names;
 mod membership;
 mod project_files;
 mod projects;
+mod readable_files;
 mod selector;
 mod sharer_counts;
 mod views;
@@ -35,6 +36,8 @@ pub(crate) use self::member_names::{check_new_name, count_named_members, select_
 use self::project_files::OpenedFiles;
 pub(crate) use self::project_files::{find_project_name, may_be_later_cut};
 pub use self::projects::ProjectSummary;
+pub(crate) use self::readable_files::ReadableFiles;
+pub use self::readable_files::{ReadableChanges, ReadableFile};
 pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
 pub use self::sharer_counts::SharerCount;
 pub(crate) use self::sharer_counts::count_by_sharer;

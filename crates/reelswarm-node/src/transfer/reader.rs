@@ -19,7 +19,7 @@ use super::engine::EngineEvent;
 use super::error::{StepError, run_step};
 use super::session::{Session, SessionEvent};
 use crate::blocking::run_blocking;
-use crate::catalog::{FileInfo, FileLookup};
+use crate::catalog::{FileInfo, FileLookup, FileVersions};
 use crate::error::NodeError;
 use crate::replica::FileAvailability;
 
@@ -59,6 +59,24 @@ impl Transfers {
             Some(catalog.unwrap_file_key(file_id).transpose()?.map(|file_key| (info, file_key)))
         };
         self.run_until_withdrawn(file_id, catalog.replica().wait_until(find_file)).await
+    }
+
+    /// Cancels `job` when a fetch of `file_id` would end, or when the only copy is lost.
+    pub async fn run_while_readable<T>(
+        &self,
+        file_id: FileId,
+        accepts_unconfirmed: bool,
+        job: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, NodeError> {
+        let versions = FileVersions(&self.context.catalog);
+        let job = async {
+            tokio::select! {
+                biased;
+                loss = versions.wait_for_loss(file_id) => Err(loss),
+                result = job => result,
+            }
+        };
+        self.run_while_confirmed(file_id, accepts_unconfirmed, self.run_until_withdrawn(file_id, job)).await
     }
 
     pub async fn open_reader(&self, file_id: FileId, class: TrafficClass) -> Result<RangeReader, NodeError> {

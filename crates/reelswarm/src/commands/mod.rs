@@ -13,6 +13,7 @@ mod installation;
 mod keys;
 mod launcher;
 mod membership;
+mod mount;
 mod own_files;
 mod projects;
 mod queries;
@@ -38,6 +39,7 @@ pub use self::devices::DevicesArguments;
 pub use self::enrollment::EnrollmentCommand;
 pub use self::installation::ServiceManager;
 pub use self::keys::{KeyStorageArguments, KeysCommand};
+pub use self::mount::MountArguments;
 pub use self::projects::ProjectCommand;
 pub use self::requests::RequestsCommand;
 pub use self::sites::SiteCommand;
@@ -60,6 +62,7 @@ pub fn run_command(command: Command, directory: DataDirectory, format: Format, i
             setup::join_group(&directory, &token, site, network, keys, format)
         }
         Command::Daemon(arguments) => setup::run_daemon(&directory, &arguments, format),
+        Command::Mount(arguments) => mount::run_mount(directory, arguments, format, is_offline),
         Command::RootKey(command) => setup::run_root_key_command(&directory, command, format),
         Command::Keys(command) => keys::run_command(&directory, command, format),
         Command::Config => run_future(setup::print_config(&directory, format)),

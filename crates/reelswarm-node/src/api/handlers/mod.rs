@@ -8,6 +8,7 @@ pub(super) mod enrollment;
 pub(super) mod fetching;
 pub(super) mod fleet;
 pub(super) mod membership;
+pub(super) mod mount;
 pub(super) mod own_files;
 pub(super) mod projects;
 pub(super) mod queries;

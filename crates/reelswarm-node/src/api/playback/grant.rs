@@ -1,6 +1,7 @@
 //! The right to read one file through one address.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tokio::sync::SetOnce;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::catalog::{Catalog, FileVersions};
+use crate::catalog::Catalog;
 use crate::error::NodeError;
 use crate::replica::Freshness;
 use crate::transfer::{RangeReader, Transfers};
@@ -45,7 +46,7 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// It ends, permanently, when a fetch of the file would, or when the only copy is lost.
+    /// It ends, permanently, when the file stops being readable.
     pub fn start(media: Media, catalog: Catalog, transfers: Transfers) -> Arc<Self> {
         let (token, (end_reason, idle_reader)) = (blake3::Hash::from_bytes(rand::random()), Default::default());
         let grant = Arc::new(Self { media, token, catalog, transfers, end_reason, idle_reader });
@@ -55,10 +56,8 @@ impl Grant {
 
     async fn watch_log(self: Arc<Self>) {
         let Media { file_id, accepts_unconfirmed, .. } = self.media;
-        let loss = async { Err::<Infallible, _>(FileVersions(&self.catalog).wait_for_loss(file_id).await) };
-        let withdrawal = self.transfers.run_until_withdrawn(file_id, loss);
-        let Err(reason) =
-            self.run_until_ended(self.transfers.run_while_confirmed(file_id, accepts_unconfirmed, withdrawal)).await;
+        let end = self.transfers.run_while_readable::<Infallible>(file_id, accepts_unconfirmed, pending());
+        let Err(reason) = self.run_until_ended(end).await;
         self.end_grant(reason);
     }
 
