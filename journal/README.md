@@ -24,6 +24,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Site links slower than the node links](slow-site-links.md)
 - [A partition heals during a crowd](heal-during-a-crowd.md)
 - [Playback](playback.md)
+- [The read-only mount](mount.md)
 
 ## The data path
 

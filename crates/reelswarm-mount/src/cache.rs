@@ -2,6 +2,8 @@
 //!
 //! Each block on disk has a random key of its own, which exists only in memory. Forgetting a block therefore erases it,
 //! as does the end of the process, and a damaged or reused slot fails its authentication and counts as absent.
+//!
+//! Its callers read and write blocks on their own threads. A handover to another costs more than the cached I/O.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -137,7 +139,6 @@ impl BlockCache {
         indexes.take_while(|block_index| index.blocks.contains_key(&(share_id, *block_index))).count() as u64
     }
 
-    /// Blocks.
     pub fn read_block(&self, key: BlockKey) -> Option<Bytes> {
         let block = match self.index.lock().use_block(key)? {
             Content::Memory(plaintext) => return Some(plaintext),
@@ -154,7 +155,7 @@ impl BlockCache {
         is_intact.then(|| plaintext.into())
     }
 
-    /// Blocks. After a failed write, the file ends before that slot until the next [`Self::fit_volume`].
+    /// After a failed write, the file ends before that slot until the next [`Self::fit_volume`].
     pub fn write_block(&self, key: BlockKey, plaintext: Vec<u8>) {
         loop {
             let mut index = self.index.lock();
@@ -186,7 +187,7 @@ impl BlockCache {
         keys.into_iter().for_each(|key| index.remove_block(key));
     }
 
-    /// Blocks. Limits the file to half of the space that would be free without it, so that it gives way (I14).
+    /// Limits the file to half of the space that would be free without it, so that it gives way (I14).
     pub fn fit_volume(&self) -> io::Result<()> {
         let volume = rustix::fs::fstatvfs(&self.file)?;
         self.set_limit((volume.f_bavail.saturating_mul(volume.f_frsize) + self.file.metadata()?.len()) / 2)

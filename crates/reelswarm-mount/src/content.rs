@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use reelswarm_node::api::Client;
 use reelswarm_node::api::mount_messages::OpenMountedFile;
 use reelswarm_node::{ErrorKind, NodeError};
-use tokio::task::spawn_blocking;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cache::{BLOCK_BYTES, BlockCache, BlockKey};
@@ -118,10 +118,10 @@ impl Content {
                         return Err(error);
                     }
                 }
-                let cache = self.cache.clone();
-                if let Some(block) = spawn_blocking(move || cache.read_block(key)).await.map_err(NodeError::other)? {
+                if let Some(block) = self.cache.read_block(key) {
                     return Ok(block);
                 }
+                yield_now().await;
             }
         };
         let result = timeout(TIMEOUT, read_attempts).await;
@@ -145,11 +145,12 @@ impl Content {
         {
             return Err(error.clone());
         }
+        // A download caches a block before it advances, so one that it has passed and that is absent was evicted.
         let is_continued = |Run { download, .. }: &Run| {
-            let (read_index, next_index) =
-                (download.read_index.load(Ordering::Relaxed), download.progress.borrow().next_index);
-            let first_index = if is_cached { read_index.min(next_index) } else { next_index };
-            (first_index..=next_index.max(read_index) + MAX_SKIPPED_BLOCK_COUNT).contains(&index)
+            let next_index = download.progress.borrow().next_index;
+            let last_index = next_index.max(download.read_index.load(Ordering::Relaxed)) + MAX_SKIPPED_BLOCK_COUNT;
+            (download.run_start..=last_index).contains(&index)
+                && (next_index <= index || self.cache.has_block((share_id, index)))
         };
         let download = match runs.iter().rposition(|run| run.share_id == share_id && is_continued(run)) {
             Some(run_index) => runs.remove(run_index).expect("`run_index` is in range").download,

@@ -10,7 +10,6 @@ use reelswarm_node::api::mount_messages::ReadMountedFile;
 use reelswarm_node::{ErrorKind, NodeError};
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
@@ -122,28 +121,26 @@ impl Worker {
         }
     }
 
-    /// Returns `false` if the download has become idle.
+    /// Returns `false` if the download has become idle, or has reached the blocks of another one.
     async fn copy_range(&mut self, end_index: u64, is_sequential: bool) -> Result<bool, NodeError> {
         let (offset, file) = (self.get_next_index() * BLOCK_BYTES, &self.share.file);
         let mut length = (end_index * BLOCK_BYTES).min(file.size_bytes) - offset;
         let request = ReadMountedFile { file_id: file.file_id, offset, length, is_sequential };
         let mut body = pin!(StreamReader::new(self.client.open_stream(&request).await?));
         while length > 0 {
-            if self.wait_for_target().await.is_none() {
+            if self.wait_for_target().await.is_none()
+                || self.cache.has_block((self.share.node_id, self.get_next_index()))
+            {
                 return Ok(false);
             }
             let mut block = vec![0; length.min(BLOCK_BYTES) as usize];
             length -= block.len() as u64;
             body.read_exact(&mut block).await.map_err(|error| NodeError::from_io("the daemon's reply ended", error))?;
-            let (cache, share, index) = (self.cache.clone(), self.share.clone(), self.get_next_index());
-            let store_block = move || {
-                cache.write_block((share.node_id, index), block);
-                // The write may have overlapped the removal of the share's blocks.
-                if share.has_ended() {
-                    cache.remove_share(share.node_id);
-                }
-            };
-            spawn_blocking(store_block).await.map_err(NodeError::other)?;
+            self.cache.write_block((self.share.node_id, self.get_next_index()), block);
+            // The write may have overlapped the removal of the share's blocks.
+            if self.share.has_ended() {
+                self.cache.remove_share(self.share.node_id);
+            }
             self.advance_progress();
         }
         Ok(true)

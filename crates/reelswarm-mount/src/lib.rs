@@ -34,6 +34,8 @@ use self::fuse::{FuseAdapter, HAS_INVALIDATIONS};
 use self::volume::Volume;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// They also read the cache, and the kernel has two requests in flight for a sequential read.
+const SESSION_THREAD_COUNT: usize = 2;
 
 pub struct MountOptions {
     /// Of the daemon. The cache is on its volume.
@@ -75,6 +77,7 @@ impl Mount {
             MountOption::NoExec,
             MountOption::NoAtime,
         ];
+        config.n_threads = Some(SESSION_THREAD_COUNT);
         let mut session = Session::new(FuseAdapter::new(volume.clone()), &mount_point, &config).map_err(|error| {
             let requirement = if cfg!(target_os = "macos") { "macFUSE" } else { "/dev/fuse and the package fuse3" };
             NodeError::other(format!("cannot mount {mount_point:?}: {error}; a mount needs {requirement}"))

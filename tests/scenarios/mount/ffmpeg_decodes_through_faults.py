@@ -3,7 +3,7 @@
 Steps: three seeders have the media, and dan mounts them without a disk cache. ffmpeg decodes each one. After two frames
 the seeders that have uploaded most are killed, and a quarter through dan's daemon is killed and restarted. ffmpeg then
 seeks backwards and forwards, with another restart.
-Promise: M23. Expected: ffmpeg reports no error, and every frame equals that of the source.
+Promise: F20. Expected: ffmpeg reports no error, and every frame equals that of the source.
 """
 
 import hashlib

@@ -2,7 +2,7 @@
 
 Steps: ben reads one file and the first frames of a sequence, and opens another file. ana, the only seeder, stops. He
 reads all three without the page cache. She returns. His mount is killed and started again.
-Promise: M23. Expected: what was read or read ahead is served from the cache, and anything else fails with EIO until she
+Promise: F20. Expected: what was read or read ahead is served from the cache, and anything else fails with EIO until she
 is back. A mount point that is in use is refused, and no mount remains.
 """
 

@@ -2,7 +2,7 @@
 
 Steps: ben, who is in a project, and cleo, who is not, mount the group. ana retracts files that ben has read completely
 and still has open, once while his daemon is down. She then removes him. He also tries to share through the mount.
-Promise: M24. Expected: each sees the same paths for the files whose keys they have, and no others. An ended file fails
+Promise: F21. Expected: each sees the same paths for the files whose keys they have, and no others. An ended file fails
 with EIO on an open descriptor, and has no path.
 """
 

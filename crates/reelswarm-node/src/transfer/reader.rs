@@ -2,6 +2,7 @@
 //!
 //! Invariant: every byte comes from a piece that the sharer has signed, and that has authenticated under the file key.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{FileId, FileKey, PieceCipher, PieceLayout};
 use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_proto::transfer::{FileUse, ReaderId, StepFailure};
-use reelswarm_store::PooledBuffer;
+use reelswarm_store::{PooledBuffer, StoreError};
 use tokio::sync::oneshot;
 
 use super::Transfers;
@@ -25,6 +26,8 @@ use crate::replica::FileAvailability;
 
 /// A piece that a local copy loses this many times in a row is on a failing disk.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;
+/// The pieces that have arrived are decrypted together, since waking a thread costs more than decrypting one.
+const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// Keeps a session in use until it is dropped.
 pub struct ReaderGuard {
@@ -46,8 +49,8 @@ pub struct RangeReader {
     /// The pieces of the latest request, which is repeated if the session is replaced.
     requested_runs: Mutex<Vec<Range<u32>>>,
     cipher: Arc<PieceCipher>,
-    /// The index and the plaintext of the piece that was read last.
-    current_piece: Option<(u32, Bytes)>,
+    /// The index and the plaintext of the piece that was read last, and of the rest of its batch.
+    opened_pieces: VecDeque<(u32, Bytes)>,
 }
 
 impl Transfers {
@@ -87,7 +90,7 @@ impl Transfers {
             guard: self.register_reader(file_id, layout, FileUse::Fetch(class)).await?,
             requested_runs: Mutex::default(),
             cipher: Arc::new(PieceCipher::new(&file_key)),
-            current_piece: None,
+            opened_pieces: VecDeque::new(),
         })
     }
 
@@ -130,12 +133,13 @@ impl RangeReader {
 
     /// Returns the start of `offsets`, up to the end of a piece. Successive calls ascend within the requested ranges.
     pub async fn read_chunk(&mut self, offsets: Range<u64>) -> Result<Bytes, NodeError> {
-        let index = self.layout().find_pieces(&offsets).start;
-        let plaintext = match self.current_piece.take() {
-            Some((current_index, plaintext)) if current_index == index => plaintext,
-            _ => self.read_piece(index).await?,
-        };
-        self.current_piece = Some((index, plaintext.clone()));
+        let indexes = self.layout().find_pieces(&offsets);
+        let index = indexes.start;
+        while self.opened_pieces.pop_front_if(|(opened_index, _)| *opened_index != index).is_some() {}
+        if self.opened_pieces.is_empty() {
+            self.opened_pieces = (index..).zip(self.read_pieces(indexes).await?).collect();
+        }
+        let (_, plaintext) = &self.opened_pieces[0];
         let [start, end] =
             [offsets.start, offsets.end].map(|offset| (offset - self.layout().plaintext_offset(index)) as usize);
         Ok(plaintext.slice(start..end.min(plaintext.len())))
@@ -152,7 +156,8 @@ impl RangeReader {
     }
 
     /// Leaves a session that the engine has replaced, even during a read from the stalled volume.
-    async fn read_piece(&mut self, index: u32) -> Result<Bytes, NodeError> {
+    async fn read_pieces(&mut self, indexes: Range<u32>) -> Result<Vec<Bytes>, NodeError> {
+        let index = indexes.start;
         loop {
             let session = self.guard.session.clone();
             let (mut results, is_replaced) =
@@ -160,7 +165,7 @@ impl RangeReader {
             let result = tokio::select! {
                 biased;
                 () = async { drop(results.wait_for(|_| is_replaced()).await) } => None,
-                result = self.read_session_piece(index) => Some(result),
+                result = self.read_session_pieces(indexes.clone()) => Some(result),
             };
             if let Some(result) = result.filter(|result| result.is_ok() || !is_replaced()) {
                 return result;
@@ -173,18 +178,28 @@ impl RangeReader {
         }
     }
 
-    async fn read_session_piece(&self, index: u32) -> Result<Bytes, NodeError> {
+    /// Waits for the first of `indexes`, and adds those after it that are present.
+    async fn read_session_pieces(&self, indexes: Range<u32>) -> Result<Vec<Bytes>, NodeError> {
+        let (index, max_count) = (indexes.start, (MAX_BATCH_BYTES / self.layout().piece_bytes()).max(1));
         self.guard.session.report_event(SessionEvent::ReaderAdvanced(self.guard.reader_id, index));
         let mut attempt_count = 1;
         loop {
             self.wait_for_piece(index).await?;
             let (session, cipher) = (self.guard.session.clone(), self.cipher.clone());
-            let open_piece = move || {
-                let mut plaintext = PooledBuffer::new(session.storage.layout().plaintext_len(index));
-                cipher.open_piece(index, &session.read_piece(index)?.0, &mut plaintext)?;
-                Ok(Bytes::from_owner(plaintext))
+            let later_indexes = indexes.clone().take(max_count).skip(1);
+            let open_pieces = move || {
+                let open_piece = |index| -> Result<_, StoreError> {
+                    let mut plaintext = PooledBuffer::new(session.storage.layout().plaintext_len(index));
+                    cipher.open_piece(index, &session.read_piece(index)?.0, &mut plaintext)?;
+                    Ok(Bytes::from_owner(plaintext))
+                };
+                let mut pieces = vec![open_piece(index)?];
+                // A later piece that fails is the first of the next batch.
+                let present_indexes = later_indexes.take_while(|index| session.storage.has_piece(*index));
+                pieces.extend(present_indexes.map_while(|index| open_piece(index).ok()));
+                Ok(pieces)
             };
-            match run_step(open_piece).await {
+            match run_step(open_pieces).await {
                 // The session has reported the damage, and downloads the piece.
                 Err(StepError { failure: StepFailure::LostPieces, .. }) if attempt_count < MAX_READ_ATTEMPT_COUNT => {
                     attempt_count += 1

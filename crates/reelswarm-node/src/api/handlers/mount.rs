@@ -34,6 +34,8 @@ const MAX_IDLE_READER_COUNT: usize = 4;
 /// The log changes with each receipt, and a scan of 50,000 files takes tens of milliseconds.
 const MIN_SCAN_PAUSE: Duration = Duration::from_millis(50);
 const SCAN_PAUSE_FACTOR: u32 = 4;
+/// The next batch of pieces is decrypted while these are sent.
+const MAX_QUEUED_CHUNK_COUNT: usize = 8;
 
 type ChunkSender = mpsc::Sender<Result<Bytes, NodeError>>;
 
@@ -76,7 +78,7 @@ pub struct ChunkStream {
 
 impl ChunkStream {
     fn new(content_type: &'static str) -> (ChunkSender, Self) {
-        let (sender, chunks) = mpsc::channel(2);
+        let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
         (sender, Self { content_type, chunks })
     }
 }
