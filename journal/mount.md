@@ -1,0 +1,68 @@
+# The read-only mount
+
+## Problem
+
+Editing software opens paths, and stores them in its projects. `play` gives an address that changes with each restart, downloads again on each read, and cannot
+serve a frame sequence. The targets are a first byte in 0.5 s, 90% of the link for a sequential read, no traffic for a second read, and a listing of 50,000 files in 2 s.
+
+## The process
+
+The daemon aborts on a panic and restarts for upgrades, so the mount is a process of its own, with three routes. It skips the client's version check, or an upgrade of
+the daemon would end it. The daemon's `RangeReader` authenticates the pieces, and `run_while_readable` is the one rule for when a player or a mount loses a file.
+
+Each open asks the daemon, also for cached content. That one request applies I4 after a sleep, refuses the daemon's own reads, and writes the audit record. The alternative,
+a flag in the feed that says whether the index is fresh, has a race after every wake.
+
+`fuser` 0.23 needs no libfuse on either system. Its `AutoUnmount` needs `fusermount3` 3.15 for an ordinary user, and Debian 12 has 3.14, so a killed mount stays until the next start removes it.
+
+## Paths
+
+| Option | Verdict |
+|---|---|
+| `<name>`, or a link to the latest version | A timeline would relink to another cut without a sign |
+| `<ID> <name>`, one flat entry | The quickest listing. But it sorts by ID, and changes the clip's name, by which editing software matches reels and sidecars |
+| **`<name> [<ID>]/<name>`** | Chosen. It costs a directory for each file |
+
+A name with `/` appears twice: its directories file it in the show's tree, and the path ends with the whole name. An outer directory that looks like one with an ID gets a `_`, so no
+name can add an item to another share.
+
+Twelve digits are 48 bits, and a sharer can find two IDs with one prefix in about 2^24 attempts. Both files would be its own, under one name. A running mount remembers
+the first; a later mount cannot know.
+
+## The cache
+
+| Option | Verdict |
+|---|---|
+| A partial sealed copy in the store | Not built. It would survive the mount and could serve peers. But the ledger reserves a copy's whole size, and a copy cannot drop single pieces |
+| The sharer's ciphertext, kept by the mount | The file keys would have to cross the API, and a retraction would have to reach a cache whose process is not running |
+| **Blocks of 128 KiB, each under a random key, in a file without a name** | Chosen. No nonce is managed, forgetting a block erases it, and a crash leaves nothing. A damaged or reused slot fails its tag and is downloaded again. A new mount starts empty |
+
+## Read-ahead and priority
+
+A directory's files follow each other in its stream, so runs are tracked in the offsets of the share, and a frame sequence needs no rule of its own. A read of one block
+requests only that. The read-ahead is then four times the run, up to 64 MiB, and from 8 MiB on one request covers the rest of the share.
+
+The plan was to give a long sequential read the class `Playback`, with a rate cap. But `cp` is such a read too, and within the cap it would outrank a crowd. A starved player and
+`cp` both wait all the time, so their pace does not tell them apart either. A run therefore ranks as a fetch, and a shorter read below one: in the default class, an indexer's small files would get
+eight times the weight of a large cut. The cost is that a timeline has no precedence while a crowd uses the same links. That has not been measured.
+
+## Speed
+
+`bench.mount --size-mb 500` on a gigabit link, one run each, on six cores of a virtual machine that lost a third of its time to other tenants. A `fetch` got 0.77 of the link there.
+
+| Step, each added to those above | Part of the link: file; frames | CPU s per GB: mount; daemon | Second read, MB/s |
+|---|---|---|---|
+| Each block and each piece on a blocking thread | 0.41; 0.39 | 14.3; 15.0 | 179 |
+| The cache on its caller's thread, and present pieces decrypted in batches of 1 MiB | 0.62; 0.57 | 6.7; 8.3 | 369 |
+| No duplicate downloads | 0.71; 0.70 | 4.7; 5.9 | 417 |
+
+A profile of the first step had a quarter of all samples in waking threads, and 4% in AES. The duplicates showed as 133 MB on the link during one second read. A read at
+the front of a run had seen its block as absent, and then the download as already past it, so it started another. Requests that the kernel had reordered did the same.
+
+## What remains
+
+- macOS has never run. macFUSE accepts no invalidations, so there the mount uses direct I/O, and its entries expire after a second. There is no NFS backend for macOS before 27.
+- The cache gives way only by the free space that it sees. The ledger can refuse a fetch that would fit without it.
+- A file that is still being sealed is not shown, because its share can fail.
+- A walk of the whole mount downloads the listing of every shared directory.
+- A retraction is noticed within five times the daemon's scan of the catalog. A `Grant` or a change of membership makes that scan unwrap every key again.
