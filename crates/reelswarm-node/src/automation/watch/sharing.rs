@@ -38,7 +38,9 @@ impl Watcher<'_> {
         if fingerprint.size_bytes == 0 || tokio::fs::symlink_metadata(path).await.is_ok_and(|item| item.is_symlink()) {
             return Ok(None);
         }
-        if !self.is_listed_in_tree(path).await? {
+        // If the item was moved during its sealing, only the outcome shows whether it is shared.
+        let is_source = |intent: &ShareIntent| intent.fingerprint.content == fingerprint.content;
+        if self.state.sealing_intents.iter().any(is_source) || !self.is_listed_in_tree(path).await? {
             return Ok(None);
         }
         if self.is_reserved(path).await? {
@@ -175,6 +177,7 @@ impl Watcher<'_> {
             share.digest = digest.filter(|_| is_unchanged);
         }
         self.state.record_share(catalog, intent, share);
+        self.content_keys = None;
         match self.observations.get_mut(&*path) {
             Some(observation) => observation.record_attempt(error.clone(), error.is_some()),
             // The new record does not show that the item is absent.

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Metadata};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -30,7 +31,7 @@ pub(super) const MAX_SEPARATE_FRAME_COUNT: usize = 100;
 const MAX_ENTRY_COUNT: usize = 1_000_000;
 
 /// Changes with the entries of a directory, and when another one takes its path.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct DirectoryVersion {
     pub device_number: u64,
     pub inode: u64,
@@ -112,20 +113,18 @@ impl Tree {
         let bind_mounts = list_mount_points(root);
         (self.entry_count, self.refresh_time) = (0, Some(now));
         while let Some((path, parent_device_number)) = pending_directories.pop() {
-            let metadata = match parent_device_number {
-                None => fs::metadata(&path).map_err(describe_io_error("inspect", &path))?,
-                Some(_) => match fs::symlink_metadata(&path) {
-                    Ok(metadata) if metadata.is_dir() => metadata,
-                    _ => continue,
-                },
+            let metadata = match if path == root { fs::metadata(&path) } else { fs::symlink_metadata(&path) } {
+                Ok(metadata) if path != root && !metadata.is_dir() => continue,
+                Err(error) if path != root && error.kind() == io::ErrorKind::NotFound => continue,
+                result => result.map_err(describe_io_error("inspect", &path)),
             };
-            let version = DirectoryVersion::new(&metadata);
+            let version = metadata.as_ref().map(DirectoryVersion::new).unwrap_or_default();
             let listing = match previous_listings.remove(&path) {
                 Some(listing) if !listing.schedule.is_due(&version, now) => listing,
                 previous => {
                     let is_mount_point = parent_device_number
                         .is_some_and(|number| number != version.device_number || bind_mounts.contains(&path));
-                    let entries = Entries::read(&path, is_mount_point);
+                    let entries = metadata.and_then(|_| Entries::read(&path, is_mount_point));
                     has_changed |= previous.as_ref().is_none_or(|previous| previous.entries != entries);
                     let (schedule, is_item) = previous.map(|previous| (previous.schedule, previous.is_item)).unzip();
                     let schedule = ListingSchedule::new(version, schedule, listing_delay, now);
