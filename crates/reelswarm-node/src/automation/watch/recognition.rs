@@ -3,6 +3,7 @@
 //! A share cannot be recalled, so an item about which the evidence is incomplete is held until the user changes it.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -21,6 +22,7 @@ use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, i
 
 /// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
 const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
+const EXFAT_TIME_RESOLUTION_NANOSECONDS: i64 = 10_000_000;
 /// A watch waits this long for a holder of a share with which it compares a directory.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
 /// The watch shares nothing during that comparison, so it abandons a slower one.
@@ -296,6 +298,8 @@ impl Watcher<'_> {
         if is_marked && (!files.iter().any(is_listed_file) || files.iter().any(is_project_file)) {
             return Ok(true);
         }
+        // exFAT drops the mark, which leaves only the size and the time to compare with an unreadable file.
+        let is_rounded = metadata.mtime_nsec() % EXFAT_TIME_RESOLUTION_NANOSECONDS == 0;
         let has_name = |file: &CatalogFile| {
             [&file.name, split_share_path(&file.name).1].into_iter().any(|other| derive_output_name(other) == name)
         };
@@ -303,7 +307,7 @@ impl Watcher<'_> {
             has_size(file)
                 && (has_share_timestamp(&name, file.shared_at_unix_seconds)
                     || (file.file_id.device() != own_id && has_name(file))
-                    || (file.is_unreadable() && is_listed_file(file)))
+                    || (is_rounded && file.is_unreadable() && is_listed_file(file)))
         };
         Ok(files.iter().any(is_source))
     }
