@@ -18,6 +18,7 @@ from faulttest.checker.report import report_history
 from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
+from faulttest.leavers import LeaverDriver
 from faulttest.mounts import MountDriver
 from faulttest.outputs_scenario import driver as outputs
 from faulttest.projects import ProjectDriver
@@ -40,6 +41,8 @@ SCENARIOS = {
     "random": Scenario(RandomDriver, settings.select_profile, 6),
     # It needs an admin who can be outside a project.
     "projects": Scenario(ProjectDriver, settings.select_profile, 9),
+    # It needs an editor who has one device.
+    "leavers": Scenario(LeaverDriver, settings.select_profile_without_quota, 8),
     # It needs a removable admin and two storage devices.
     "turnover": Scenario(turnover.TurnoverDriver, turnover.select_profile, 12),
     # It needs three editors that have one device each.

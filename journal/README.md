@@ -66,6 +66,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Keys at rest](keys-at-rest.md)
 - [Projects](projects.md)
 - [Requests to sharers](project-requests.md)
+- [The files of a member who has left](leavers.md)
 - [What a removal does to the entries that it does not name](removal.md)
 - [What an admin's decision covers](removal-decisions.md)
 - [What an unconfirmed entry may do to a file](unconfirmed-files.md)

@@ -70,4 +70,4 @@ files, and the others have to stop occupying pinned storage.
 | **Keep an archive device of the member, and remove only the editor's devices** | Chosen. It needs no new authority: the sharer's own device admits it |
 
 No new mechanism was needed. The admins' guide has the procedure, an end-to-end test runs it, and the confirmation of `remove` states the
-consequence. For a member that is already removed, the storage cannot be freed without breaking one of the promises above.
+consequence. For a member that is already removed, the storage cannot be freed without breaking one of the promises above. [`adopt` and `discard`](leavers.md) later replaced this procedure.

@@ -20,5 +20,5 @@ A request that is derived from the log would return when a member leaves and is 
 ## What remains
 
 - A sharer cannot decline. Its warning stays until the files are reshared or retracted, or the member leaves the project.
-- The files of a removed member stay in `project status`, since nobody can accept for it.
-- The fault test accepts requests for a history, and closes no project.
+- The files of a removed member stay in `project status` until an admin [discards them](leavers.md), also after their adoption.
+- The fault test closes a project only in its `leavers` scenario, with one sharer and no partition.

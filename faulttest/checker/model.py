@@ -303,7 +303,7 @@ class Model:
 
     def _index_shares(self) -> dict[str, Share]:
         """Maps file IDs to shares. Names are unique, which identifies a share whose command was interrupted."""
-        # An export to a watched directory is like a `share` without a reply.
+        # An export to a watched directory is like a `share` without a reply, and an adoption like one with only an ID.
         exports = [
             Call(
                 event.start,
@@ -313,12 +313,12 @@ class Model:
                 Phase.LOAD,
                 ["share"],
                 None,
-                {},
+                {"file_id": event.details["file_id"]} if event.kind == "adoption" else {},
                 "",
                 "",
                 event.details,
             )
-            for event in self.events["export"]
+            for event in self.events["export"] + self.events["adoption"]
         ]
         all_shares = [Share(call, **call.context["source"]) for call in self.calls["share"] + exports]
         shares = {share.call.reply["file_id"]: share for share in all_shares if "file_id" in share.call.reply}
@@ -333,6 +333,13 @@ class Model:
         for call in self.calls["retract"]:
             if (share := shares.get(call.operand)) and call.member == share.call.member:
                 share.retraction_time = min(share.retraction_time, call.start)
+        for call in self.calls["discard"] + self.calls["requests"]:
+            for file_id in call.context.get("retracted_ids", []):
+                if "not saved yet" not in call.stderr:
+                    shares[file_id].retraction_time = min(shares[file_id].retraction_time, call.start)
+            for file in call.reply.get("files", []):
+                if share := shares.get(file["adoption_id"]):
+                    share.saved_time = min(share.saved_time, call.end)
         return shares
 
     def _convert_deliveries(self) -> Iterator[Call]:

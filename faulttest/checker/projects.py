@@ -43,7 +43,10 @@ def check_project_sharers(model: Model) -> Iterator[Violation]:
             is_refused = call.exit_code == ExitCode.NOT_PERMITTED and not model.may_be_removed(
                 call.device, call.start, call.end
             )
-            if is_refused and model.must_be_on_roster(project, call.member, call.start, call.end):
+            is_closed = any(
+                it.arguments[1:] == ["close", project] and it.start < call.end for it in model.calls["project"]
+            )
+            if is_refused and not is_closed and model.must_be_on_roster(project, call.member, call.start, call.end):
                 yield Violation(call, f"{call.member} was refused in its project {project}: {call.stderr}")
 
 

@@ -123,3 +123,23 @@ def test_sharer_accepts_the_requests_of_a_hire_and_a_wrap(group: Group, page: Pa
     page.get_by_role("button", name="Review…").click()
     dialog.get_by_role("button", name="Retract").click()
     wait_until(lambda: not ben.run_json("list")["files"])
+
+
+def test_admin_adopts_and_discards_the_files_of_a_former_member(group: Group, page: Page) -> None:
+    alice, ben, *_ = (group.start_node(name) for name in ["alice", "ben", "carla", "dan"])
+    group.share_file(ben, "<i>cut.mov")
+    wait_until(lambda: alice.list_file_names() == ["<i>cut.mov"])
+    alice.run_json("remove", "ben", "--force")
+    open_page(page, alice)
+    press_keys(page, "4")
+    dialog, card = page.get_by_role("dialog"), page.get_by_label("Files of former members")
+    card.get_by_role("button", name="Adopt…").click()
+    expect(dialog).to_contain_text("<i>cut.mov · the whole group")
+    dialog.get_by_role("button", name="Adopt").click()
+    expect(card).to_contain_text("1 adopted")
+    alice.run_json("adopt", "--from", "ben")
+    card.get_by_role("button", name="Discard…").click()
+    expect(dialog).to_contain_text("<i>cut.mov · adopted by alice")
+    dialog.get_by_role("button", name="Discard").click()
+    expect(card).to_be_hidden()
+    assert [file["sharer"] for file in alice.run_json("list")["files"]] == ["alice"]

@@ -79,6 +79,10 @@ impl Revocation {
     pub fn has_entry(&self, entry_id: EntryId) -> bool {
         self.entry_ids.contains(&entry_id)
     }
+
+    pub fn is_discard(&self) -> bool {
+        self.has_entry(Revoke::DISCARD_MARKER)
+    }
 }
 
 /// One `RevokeRetractions`.
@@ -217,14 +221,17 @@ impl DecisionTable {
         })
     }
 
-    /// Returns the highest trust level that the `Revoke`s permit for `entry`. `removals` are those of its author.
+    /// Returns the highest trust level that the `Revoke`s that pass `is_included` permit for `entry`. `removals` are those
+    /// of its author.
     pub fn limit_entry<'a>(
         &self,
         removals: impl Iterator<Item = &'a Removal> + Clone,
         entry: &VerifiedEntry,
+        is_included: fn(&Revocation) -> bool,
     ) -> TrustLevel {
         let is_revocable = matches!(entry.kind(), EntryKind::Share | EntryKind::Retract | EntryKind::PersistentRetract);
-        let is_listed = |revocation: &Revocation| is_revocable && revocation.has_entry(entry.id());
+        let is_listed =
+            |revocation: &Revocation| is_revocable && revocation.has_entry(entry.id()) && is_included(revocation);
         self.evaluate_revocations(removals, entry.author(), is_listed, |removal| removal.has_survivor(entry.id()))
     }
 

@@ -86,6 +86,24 @@ pub enum AuthorError {
          pass a shorter --name or fewer tags"
     )]
     DescriptionTooLong { size_bytes: usize },
+    #[error("member {0:?} is not removed, or only by an unconfirmed entry; only its own devices can change its files")]
+    MemberNotRemoved(String),
+    #[error("only the devices of {0:?} are removed; end the member with `reelswarm remove MEMBER` first")]
+    OnlyDevicesRemoved(String),
+    #[error("file {0} is already adopted")]
+    AlreadyAdopted(FileId),
+    #[error("this device has no key for file {0}; a member who can fetch it has to adopt it")]
+    NoOriginalKey(FileId),
+    #[error("file {0} names a project that its sharer has never been in")]
+    UnconfirmedProject(FileId),
+    #[error("the only copy of file {0} was lost before it was saved")]
+    NoCopy(FileId),
+    #[error("a later version of file {0} is already adopted; to keep this one, fetch it and share it")]
+    LaterVersionAdopted(FileId),
+    #[error("its latest version, file {0}, cannot be adopted")]
+    LatestVersionRefused(FileId),
+    #[error("nothing was discarded, because the adoption {0} is not saved yet; wait, or ask its sharer to retract it")]
+    PendingAdoption(FileId),
     #[error("every holdings slot of this device is full; unseed some files")]
     TooManyHoldings,
     #[error(
@@ -112,6 +130,9 @@ impl AuthorError {
                 | NoFileKey(_)
                 | NotOnRoster(_)
                 | ProjectClosed(_)
+                | MemberNotRemoved(_)
+                | OnlyDevicesRemoved(_)
+                | NoOriginalKey(_)
         )
     }
 }

@@ -32,6 +32,10 @@ impl Log {
 
     /// Whether the retraction of `file_id` is not valid, or the log has a `Share` of it and none that is valid.
     pub fn is_recovery_unconfirmed(&self, file_id: FileId) -> bool {
+        if self.is_discarded(file_id) {
+            let is_valid = |share| self.membership.get_trust_level_before_discard(share) == TrustLevel::Valid;
+            return !self.iter_shares(file_id).all(is_valid);
+        }
         !self.is_validly_retracted(file_id)
             || self.get_share_validity(file_id).is_some_and(|validity| validity != Validity::Valid)
     }

@@ -26,6 +26,7 @@ pub enum FileState {
     Live,
     /// The sharer signed different contents under this ID. The file is listed but cannot be fetched.
     Conflicted,
+    /// By its sharer, or by an admin's discard after the sharer has left.
     Retracted,
     /// Every `Share` of the file is void.
     Voided,
@@ -342,7 +343,8 @@ impl FileTable {
             Validity::Unconfirmed if !shares.is_empty() => FileState::Withdrawn,
             _ => FileState::Retracted,
         };
-        (state, entry)
+        let is_discarded = state == FileState::Voided && shares.iter().any(|share| membership.is_discarded(share));
+        (if is_discarded { FileState::Retracted } else { state }, entry)
     }
 }
 

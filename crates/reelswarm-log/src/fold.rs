@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 
 use reelswarm_crypto::{DeviceId, FileId};
 
+use crate::adoptions::AdoptionTable;
 use crate::device_info::DeviceInfo;
 use crate::epochs::EpochGraph;
 use crate::files::FileTable;
@@ -89,6 +90,7 @@ pub struct Log {
     pub(crate) invites: InviteTable,
     pub(crate) withholdings: WithholdingTable,
     pub(crate) losses: LossTable,
+    pub(crate) adoptions: AdoptionTable,
     pub(crate) site_changes: SiteTable,
     pub(crate) project_changes: ProjectTable,
     pub(crate) projects: OnceLock<Projects>,
@@ -121,6 +123,7 @@ impl Log {
             invites: InviteTable::default(),
             withholdings: WithholdingTable::default(),
             losses: LossTable::default(),
+            adoptions: AdoptionTable::default(),
             site_changes: SiteTable::default(),
             project_changes: ProjectTable::default(),
             projects: OnceLock::new(),
@@ -345,13 +348,19 @@ impl Log {
             }
             Payload::Preserve(encoding) => {
                 let preserved = VerifiedEntry::from_trusted_bytes(&encoding).expect("`decode_payload` has verified it");
+                if let Some(Payload::Share { file_id, wraps, .. }) = preserved.decode_payload() {
+                    self.index_adoption(file_id, &wraps);
+                }
                 self.files.preserve_entry(preserved, entry.author(), change);
                 return true;
             }
-            Payload::Offer { file_id, .. }
-            | Payload::Abandon { file_id }
-            | Payload::Share { file_id, .. }
-            | Payload::Grant { file_id, .. } => return self.files.add_entry(file_id, entry, change),
+            Payload::Offer { file_id, wraps, .. } | Payload::Share { file_id, wraps, .. } => {
+                self.index_adoption(file_id, &wraps);
+                return self.files.add_entry(file_id, entry, change);
+            }
+            Payload::Abandon { file_id } | Payload::Grant { file_id, .. } => {
+                return self.files.add_entry(file_id, entry, change);
+            }
         }
         self.membership_version += 1;
         change.is_membership_changed = true;

@@ -6,6 +6,7 @@
 //!
 //! The crate performs no I/O, reads no clock and takes its randomness as a parameter.
 
+mod adoptions;
 mod author;
 mod decisions;
 mod device_info;
@@ -50,7 +51,7 @@ mod versions;
 mod withholding;
 
 pub use author::registers::{FIRST_MACHINE_VERSION, RELEASE_LEVEL};
-pub use author::{Author, ProjectCommand, create_group};
+pub use author::{AdoptionPlan, Author, ProjectCommand, create_group};
 pub use device_info::{DeviceInfo, InboundAccess};
 pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,

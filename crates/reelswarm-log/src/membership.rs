@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, ShareNumber};
 
-use crate::decisions::{DecisionTable, Removal, TrustLevel, Validity};
+use crate::decisions::{DecisionTable, Removal, Revocation, TrustLevel, Validity};
 use crate::payload::{Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role};
 use crate::{EntryId, EntryKind, MemberId, ShareRanges, VerifiedEntry};
 
@@ -380,8 +380,26 @@ impl Membership {
     }
 
     pub fn get_trust_level(&self, entry: &VerifiedEntry) -> TrustLevel {
+        self.evaluate_with_revocations(entry, |_| true)
+    }
+
+    pub fn get_trust_level_before_discard(&self, entry: &VerifiedEntry) -> TrustLevel {
+        self.evaluate_with_revocations(entry, |revocation| !revocation.is_discard())
+    }
+
+    /// Whether a valid discard voids `entry`, and a valid removal covers the whole member of its author.
+    pub fn is_discarded(&self, entry: &VerifiedEntry) -> bool {
+        let removals = self.iter_removals(entry.author());
+        let ends_member =
+            |removal: &Removal| removal.is_valid && matches!(removal.payload.target, RemovalTarget::Member(_));
+        entry.kind() == EntryKind::Share
+            && removals.clone().any(ends_member)
+            && self.decisions.limit_entry(removals, entry, Revocation::is_discard) == TrustLevel::Void
+    }
+
+    fn evaluate_with_revocations(&self, entry: &VerifiedEntry, is_included: fn(&Revocation) -> bool) -> TrustLevel {
         let levels = self.iter_admissions(entry.author()).map(|admission| self.evaluate_entry(entry, admission));
-        let limit = self.decisions.limit_entry(self.iter_removals(entry.author()), entry);
+        let limit = self.decisions.limit_entry(self.iter_removals(entry.author()), entry, is_included);
         levels.max().unwrap_or(TrustLevel::Void).min(limit)
     }
 

@@ -270,6 +270,11 @@ pub struct Revoke {
     pub ranges: ShareRanges,
 }
 
+impl Revoke {
+    /// Among the entry IDs, lets the holders free the listed shares like retracted ones. Releases up to `8964bde` keep them.
+    pub const DISCARD_MARKER: EntryId = EntryId::from_bytes([0; 32]);
+}
+
 /// A sharer's statement that `member_ids` were members when it wrapped the keys of the files in `ranges`, although it
 /// left out some of their devices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use reelswarm_crypto::{DeviceId, DirectWrap, FileId, FileKey, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 
+use crate::adoptions::find_original_ref;
 use crate::limits::MAX_DIRECT_WRAPS;
 use crate::payload::encode_value;
 use crate::{
@@ -24,7 +25,7 @@ const DESCRIPTION_BLOCK_BYTES: usize = 208;
 pub const MAX_PRIVATE_DESCRIPTION_BYTES: usize = 4 * DESCRIPTION_BLOCK_BYTES - TAG_BYTES;
 /// A scope cites at most this many changes. More exist only after three admins have changed a roster concurrently.
 pub(crate) const MAX_SCOPE_CHANGES: usize = 2;
-/// The wraps of the largest scope and description, and the terminal link.
+/// The wraps of the largest scope and description with an original, and the terminal link.
 const MAX_EXTENSION_WRAPS: usize = 13;
 /// What the extensions of a project file leave of [`MAX_FILE_RECORD_BYTES`].
 pub const MAX_PROJECT_RECORD_BYTES: usize = MAX_FILE_RECORD_BYTES - MAX_EXTENSION_WRAPS * DirectWrap::LENGTH;
@@ -116,6 +117,13 @@ impl Log {
     /// Anyone can name a project in its own share. [`Self::is_project_member_file`] says whether that counts.
     pub fn get_file_audience(&self, file_id: FileId) -> Audience {
         Audience::new(self.files.get_entries(file_id).iter().find_map(VerifiedEntry::read_project_id))
+    }
+
+    /// Returns the length of the longest file record that the `Share` of the offered `file_id` has room for.
+    pub fn get_record_limit(&self, file_id: FileId) -> usize {
+        let extensions = self.get_describing_entry(file_id).map(|(_, entry)| entry.read_extensions());
+        let original_bytes = extensions.and_then(find_original_ref).map_or(0, |_| DirectWrap::LENGTH);
+        self.get_file_audience(file_id).get_record_limit().min(MAX_FILE_RECORD_BYTES - original_bytes)
     }
 
     /// Whether the sharer of `file_id` is or was on the roster of `project_id`.

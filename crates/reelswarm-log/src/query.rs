@@ -239,13 +239,14 @@ impl Log {
 
     /// Whether a valid retraction by the sharing device, or a finalized one, has compacted the file's entries.
     pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
-        self.files.is_compacted(file_id) && self.is_validly_retracted(file_id)
+        self.files.is_compacted(file_id)
+            && self.files.get_retraction_validity(file_id, &self.membership) == Validity::Valid
     }
 
-    /// Only such a retraction lets a holder free its pin. A file is also `Retracted` while an unconfirmed or void
+    /// Only a valid retraction or a discard lets a holder free its pin. A file is also `Retracted` while an unconfirmed or void
     /// retraction has compacted its `Share` and no holder has preserved it.
     pub fn is_validly_retracted(&self, file_id: FileId) -> bool {
-        self.files.get_retraction_validity(file_id, &self.membership) == Validity::Valid
+        self.files.get_retraction_validity(file_id, &self.membership) == Validity::Valid || self.is_discarded(file_id)
     }
 
     /// Whether `entry`, which the log may have compacted, is a valid `Share` or `Grant` of a file that only a retraction

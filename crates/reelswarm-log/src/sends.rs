@@ -15,6 +15,7 @@ use crate::{Audience, Device, EntryKind, Log, Payload, Recipient, ShareExtension
 pub type Addressees = BTreeMap<Recipient, BTreeSet<DeviceId>>;
 
 impl VerifiedEntry {
+    /// Whether this is a `Grant` that has only extensions. The report of a saved adoption is one too.
     pub fn is_send(&self) -> bool {
         self.kind() == EntryKind::Grant
             && self.decode_payload().and_then(Payload::into_file_wraps).is_some_and(|(_, wraps)| {

@@ -7,7 +7,7 @@ use reelswarm_crypto::{DeviceId, DirectWrap};
 use serde::{Deserialize, Serialize};
 
 use crate::payload::{Payload, Wraps, encode_value};
-use crate::{EntryId, MemberId, ProjectId, VerifiedEntry};
+use crate::{EntryId, FileRef, MemberId, ProjectId, VerifiedEntry};
 
 /// Not a point of the curve, so no admission accepts it.
 pub(crate) const EXTENSION_RECIPIENT: DeviceId = {
@@ -21,6 +21,8 @@ const PADDING_TAG: u8 = 0;
 const PROJECT_TAG: u8 = 1;
 const SEALED_DESCRIPTION_TAG: u8 = 2;
 const RECIPIENTS_TAG: u8 = 3;
+const ADOPTION_TAG: u8 = 4;
+const ADOPTION_SAVED_TAG: u8 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ShareExtension {
@@ -30,6 +32,10 @@ pub enum ShareExtension {
     SealedDescription(Vec<u8>),
     /// The sharer has sent the file to these. It gives them no key. The Unix time is its clock's, and no input of the index.
     Recipients(Vec<Recipient>, u64),
+    /// The file has the content of this one, whose sharer has left.
+    Adoption(FileRef),
+    /// The sharing device has the receipts that save this adoption.
+    AdoptionSaved,
 }
 
 /// A project, and the state of its roster in the view of an entry's author.
@@ -54,6 +60,8 @@ impl ShareExtension {
             Self::Project(scope) => (PROJECT_TAG, encode_value(scope)),
             Self::SealedDescription(sealed) => (SEALED_DESCRIPTION_TAG, sealed.clone()),
             Self::Recipients(recipients, sent_at) => (RECIPIENTS_TAG, encode_value(&(recipients, sent_at))),
+            Self::Adoption(original_ref) => (ADOPTION_TAG, encode_value(original_ref)),
+            Self::AdoptionSaved => (ADOPTION_SAVED_TAG, Vec::new()),
         })
     }
 
@@ -62,6 +70,8 @@ impl ShareExtension {
             PROJECT_TAG => postcard::from_bytes(value).ok().map(Self::Project),
             SEALED_DESCRIPTION_TAG => Some(Self::SealedDescription(value.to_vec())),
             RECIPIENTS_TAG => postcard::from_bytes(value).ok().map(|(list, sent_at)| Self::Recipients(list, sent_at)),
+            ADOPTION_TAG => postcard::from_bytes(value).ok().map(Self::Adoption),
+            ADOPTION_SAVED_TAG => Some(Self::AdoptionSaved),
             _ => None,
         }
     }

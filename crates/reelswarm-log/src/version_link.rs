@@ -66,6 +66,12 @@ impl VersionLink {
         (1..self.number()).rev().zip(self.ancestors)
     }
 
+    /// Whether version `number` of the same stack, `file_id`, is a linked ancestor or too distant for a link.
+    pub fn may_descend_from(&self, number: u32, file_id: FileId) -> bool {
+        self.number().saturating_sub(number) > LINKED_ANCESTOR_COUNT as u32
+            || self.iter_ancestors().any(|ancestor| ancestor == (number, FileRef::new(file_id).to_short_ref()))
+    }
+
     fn to_wrap(self) -> (DeviceId, DirectWrap) {
         let bytes = encode_value(&self).try_into().expect("the fields of a link have DirectWrap::LENGTH bytes");
         (LINK_RECIPIENT, DirectWrap::from_bytes(bytes))

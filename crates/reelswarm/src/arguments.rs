@@ -10,8 +10,9 @@ use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{
-    AutomationCommand, DeliveryArguments, DevicesArguments, EnrollmentCommand, KeyStorageArguments, KeysCommand,
-    MountArguments, ProjectCommand, RecipientArguments, RequestsCommand, SendArguments, ServiceManager, SiteCommand,
+    AdoptArguments, AutomationCommand, DeliveryArguments, DevicesArguments, DiscardArguments, EnrollmentCommand,
+    KeyStorageArguments, KeysCommand, MountArguments, ProjectCommand, RecipientArguments, RequestsCommand,
+    SendArguments, ServiceManager, SiteCommand,
 };
 
 const HELP_FOOTER: &str = "\
@@ -239,9 +240,13 @@ pub enum ClientCommand {
         #[command(flatten)]
         undo: UndoArguments,
     },
+    /// Share the files of a removed member again as yours, each in its project
+    Adopt(AdoptArguments),
+    /// Hide the files of a removed member, and free their copies after the grace period
+    Discard(DiscardArguments),
     /// List the hidden shares of removed devices
     Voided,
-    /// List again a voided share, or a file that a removed device has retracted within the grace period
+    /// List again a voided share, or a file that was discarded, or retracted by a removed device, within the grace period
     Restore {
         #[command(flatten)]
         selector: FileSelector,
@@ -635,7 +640,7 @@ pub fn parse_seconds(text: &str) -> Result<Seconds, String> {
 }
 
 /// Requires a unit, because a forgotten one would select nearly every file. So would a thousands separator.
-fn parse_age(text: &str) -> Result<Seconds, String> {
+pub fn parse_age(text: &str) -> Result<Seconds, String> {
     config::check_decimal_point(text)?;
     match text.parse::<f64>() {
         Ok(number) if number > 0.0 => Err(format!("it needs a unit, as in {text}d or {text}s")),

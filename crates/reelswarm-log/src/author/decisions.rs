@@ -106,7 +106,7 @@ impl Author<'_> {
             let signing_key = self.select_removal_key(target)?;
             let removal_id = self.select_cited_removal(device_id).ok_or(AuthorError::TargetNotRemoved(target))?;
             let changes = Vec::from_iter(changes.iter().copied().filter(|change| change.author == device_id));
-            entries.extend(self.sign_revocations(signing_key, removal_id, device_id, &changes)?);
+            entries.extend(self.sign_revocations(signing_key, removal_id, device_id, &changes, None)?);
         }
         Ok(entries)
     }
@@ -117,10 +117,17 @@ impl Author<'_> {
         removal_id: EntryId,
         device_id: DeviceId,
         changes: &[FileChange],
+        marker: Option<EntryId>,
     ) -> AuthorResult {
         // A restoration overrides an earlier `Revoke` for good, so listing those gives a repetition a new ID.
-        let earlier_ids = self.list_revocation_ids(RemovalTarget::Device(device_id));
+        let mut earlier_ids = self.list_revocation_ids(RemovalTarget::Device(device_id));
         let exclusive_ids = self.log.list_exclusive_entries(changes);
+        // The size of discards of one file each would otherwise grow with their number.
+        let lists_change = |entry_id| match self.log.get_entry(entry_id).and_then(VerifiedEntry::decode_payload) {
+            Some(Payload::Revoke(revoke)) => revoke.entry_ids.iter().any(|id| exclusive_ids.contains(id)),
+            _ => false,
+        };
+        earlier_ids.retain(|&entry_id| marker.is_none() || lists_change(entry_id));
         let mut shared_ranges = BTreeMap::<DeviceId, Vec<_>>::new();
         for &change in changes {
             if self.log.list_change_entries(change).iter().any(|entry| !exclusive_ids.contains(&entry.id())) {
@@ -140,7 +147,7 @@ impl Author<'_> {
             let own_retractions = changes.iter().filter(|change| self.log.is_own_retraction(**change));
             let ranges: ShareRanges = own_retractions.map(|change| change.file_id.share_number().into()).collect();
             (!entry_ids.is_empty() || !ranges.as_slice().is_empty()).then(|| {
-                let entry_ids = entry_ids.into_iter().chain(earlier_ids.iter().copied()).collect();
+                let entry_ids = entry_ids.into_iter().chain(earlier_ids.iter().copied()).chain(marker).collect();
                 Payload::Revoke(Revoke { removal_id, device_id, entry_ids, ranges })
             })
         });
@@ -148,10 +155,12 @@ impl Author<'_> {
     }
 
     /// Makes the void or unconfirmed share and grants of `file_id` valid, with further removals of their authors that name them.
+    /// The caller checks that a discarded file still has a copy.
     pub fn restore_share(&self, file_id: FileId) -> AuthorResult {
         let (log, target) = (self.log, RemovalTarget::Device(file_id.device()));
         self.check_removal(target)?;
         let (actual, share) = (log.get_file_state(file_id), log.find_restorable_share(file_id));
+        let actual = if log.is_discarded(file_id) { FileState::Voided } else { actual };
         let is_unconfirmed = |share| {
             log.has_valid_removal(file_id.device()) && log.membership.get_validity(share) == Validity::Unconfirmed
         };

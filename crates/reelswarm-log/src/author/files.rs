@@ -6,6 +6,7 @@ use rand::CryptoRng;
 use reelswarm_crypto::{DeviceId, DirectWrap, FileId, FileKey};
 
 use super::{Author, AuthorResult};
+use crate::adoptions::find_original_ref;
 use crate::decisions::Validity;
 use crate::file_record::wrap_record;
 use crate::limits::{MAX_DIRECT_WRAPS, MAX_RETRACT_RANGES};
@@ -14,8 +15,8 @@ use crate::project_files::{MAX_SCOPE_CHANGES, conceal_description, replace_with_
 use crate::retractions::Retraction;
 use crate::version_link::{VersionLink, wrap_links};
 use crate::{
-    Audience, AuthorError, FileState, Project, ProjectScope, ShareExtension, ShareRange, ShareRanges, VerifiedEntry,
-    wrap_extensions,
+    Audience, AuthorError, FileRef, FileState, Project, ProjectScope, ShareExtension, ShareRange, ShareRanges,
+    VerifiedEntry, wrap_extensions,
 };
 
 impl Author<'_> {
@@ -25,26 +26,38 @@ impl Author<'_> {
         &self,
         file_id: FileId,
         file_key: &FileKey,
-        mut description: FileDescription,
+        description: FileDescription,
         replaced_id: Option<FileId>,
         audience: Option<Audience>,
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
         self.require_quota()?;
-        // The later files of this run follow this offer, so today's members are entitled to their keys too.
-        let range = ShareRange { last: u32::MAX, ..file_id.share_number().into() };
         let link = replaced_id.map(|replaced_id| self.build_version_link(replaced_id)).transpose()?;
         let audience = self.log.select_audience(self.device_id(), audience, replaced_id)?;
+        self.sign_offer((file_id, file_key), description, link, audience, None, rng)
+    }
+
+    pub(super) fn sign_offer(
+        &self,
+        (file_id, file_key): (FileId, &FileKey),
+        mut description: FileDescription,
+        link: Option<VersionLink>,
+        audience: Audience,
+        original_ref: Option<FileRef>,
+        rng: &mut impl CryptoRng,
+    ) -> AuthorResult {
+        // The later files of this run follow this offer, so today's members are entitled to their keys too.
+        let range = ShareRange { last: u32::MAX, ..file_id.share_number().into() };
         let sealed =
             audience.project_id().map(|_| conceal_description(&mut description, file_id, file_key)).transpose()?;
-        let mut extensions = self.wrap_project_extensions(audience, sealed);
+        let mut extensions = self.wrap_file_extensions(audience, sealed, original_ref);
         extensions.extend(wrap_links(file_id, audience, link));
         let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, audience, range, &extensions, rng)?;
         entries.push(self.sign_payload(&Payload::Offer { file_id, description, wraps })?);
         Ok(entries)
     }
 
-    fn build_version_link(&self, replaced_id: FileId) -> Result<VersionLink, AuthorError> {
+    pub(super) fn build_version_link(&self, replaced_id: FileId) -> Result<VersionLink, AuthorError> {
         if self.log.get_file_state(replaced_id) != FileState::Offered {
             self.require_state(replaced_id, FileState::Live)?;
         }
@@ -75,8 +88,8 @@ impl Author<'_> {
         Ok(vec![self.sign_payload(&Payload::Loss { file_id, version: version.saturating_add(1), is_lost })?])
     }
 
-    /// `record` is the metadata of a single file, or empty. The `Share` repeats the project, the sealed description
-    /// and the version link of the `Offer`.
+    /// `record` is the metadata of a single file, or empty. The `Share` repeats the project, the sealed description,
+    /// the original and the version link of the `Offer`.
     pub fn share_file(
         &self,
         file_id: FileId,
@@ -93,7 +106,8 @@ impl Author<'_> {
             replace_with_placeholder(&mut description, file_id);
         }
         let mut extensions = wrap_record(file_key, record);
-        extensions.extend(self.wrap_project_extensions(audience, sealed));
+        let original_ref = offer.and_then(|offer| find_original_ref(offer.read_extensions()));
+        extensions.extend(self.wrap_file_extensions(audience, sealed, original_ref));
         extensions.extend(wrap_links(file_id, audience, offer.and_then(VerifiedEntry::read_version_link)));
         let (mut entries, wraps) =
             self.wrap_file_key(file_id, file_key, audience, file_id.share_number().into(), &extensions, rng)?;
@@ -108,7 +122,7 @@ impl Author<'_> {
         self.require_quota()?;
         let file_key = self.keyring.unwrap_file_key(self.log, file_id).ok_or(AuthorError::NoFileKey(file_id))?;
         let (audience, range) = (self.log.get_file_audience(file_id), file_id.share_number().into());
-        let extensions = self.wrap_project_extensions(audience, None);
+        let extensions = self.wrap_file_extensions(audience, None, None);
         let (mut entries, wraps) = self.wrap_file_key(file_id, &file_key, audience, range, &extensions, rng)?;
         entries.push(self.sign_grant(file_id, wraps)?);
         Ok(entries)
@@ -205,11 +219,12 @@ impl Author<'_> {
         })
     }
 
-    /// Returns the wraps that name the project of `audience` and its present roster, followed by `sealed_description`.
-    fn wrap_project_extensions(
+    /// Returns the wraps that name the project of `audience` and its present roster, followed by the other arguments.
+    fn wrap_file_extensions(
         &self,
         audience: Audience,
         sealed_description: Option<ShareExtension>,
+        original_ref: Option<FileRef>,
     ) -> Vec<(DeviceId, DirectWrap)> {
         let scope = audience.project_id().map(|project_id| {
             let project = self.log.get_projects().get_project(project_id);
@@ -217,7 +232,8 @@ impl Author<'_> {
                 project.into_iter().flat_map(Project::list_latest_updates).take(MAX_SCOPE_CHANGES).collect();
             ShareExtension::Project(ProjectScope { project_id, change_ids })
         });
-        wrap_extensions(&Vec::from_iter(scope.into_iter().chain(sealed_description)))
+        let extensions = scope.into_iter().chain(sealed_description).chain(original_ref.map(ShareExtension::Adoption));
+        wrap_extensions(&Vec::from_iter(extensions))
     }
 
     /// Returns the entries that have to precede the wraps. `range` is what a `Withhold` covers, if one is needed.

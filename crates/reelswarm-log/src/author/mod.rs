@@ -6,6 +6,7 @@
 mod decisions;
 mod files;
 mod invitations;
+mod leavers;
 mod membership;
 mod projects;
 pub(crate) mod registers;
@@ -18,6 +19,7 @@ mod wraps;
 
 use reelswarm_crypto::{DeviceId, SigningKey};
 
+pub use self::leavers::AdoptionPlan;
 pub use self::membership::create_group;
 pub use self::projects::ProjectCommand;
 use crate::limits::AUTHORING_QUOTA_BYTES;

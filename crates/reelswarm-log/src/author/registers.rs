@@ -18,7 +18,7 @@ use crate::{AuthorError, FileRef, MachineId};
 /// The `version` of a `DeviceInfo` that `join` publishes. Without it, release 0.3 takes the joiner for wire version 1.
 const JOINER_INFO_VERSION: u64 = 1 << 32;
 /// What this release understands, as the upper half of the `version` of its `Machine`. Level 1 knows `RevokeRetractions`,
-/// and level 2 projects and share extensions. An earlier release counts from a lower version, and never reaches this level.
+/// and level 2 projects, discards and share extensions. An earlier release counts from a lower version, and never reaches this level.
 pub const RELEASE_LEVEL: u32 = 2;
 /// The `version` of a device's first `Machine`.
 pub const FIRST_MACHINE_VERSION: u64 = (RELEASE_LEVEL as u64) << u32::BITS;

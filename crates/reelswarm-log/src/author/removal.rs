@@ -73,7 +73,7 @@ impl<'a> Author<'a> {
             entries.extend(self.sign_confirmations(signing_key, removal_id, device_id, &ranges)?);
             // The `Reject` serves older releases, and the `Revoke` overrides a concurrent removal that keeps the changes.
             let changes = Vec::from_iter(undone.iter().copied().filter(|change| change.author == device_id));
-            entries.extend(self.sign_revocations(signing_key, removal_id, device_id, &changes)?);
+            entries.extend(self.sign_revocations(signing_key, removal_id, device_id, &changes, None)?);
             // A rejection that cites a suspension would end with it.
             if is_rejected || self.log.has_valid_reject(device_id) {
                 entries.extend(self.sign_rejections(signing_key, removal_id, device_id, &[])?);

@@ -252,6 +252,24 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
             action: ProjectAction::AddMembers(vec![MemberId::from_founder(device_id)]),
         }),
         Payload::Project(ProjectChange::Require { is_required: true, replaced_ids: vec![removal_id] }),
+        Payload::Revoke(Revoke {
+            removal_id,
+            device_id,
+            entry_ids: vec![entries[EntryKind::Share as usize].id(), Revoke::DISCARD_MARKER],
+            ranges: ShareRanges::default(),
+        }),
+        Payload::Offer {
+            file_id,
+            description: describe_file("cut.mov"),
+            wraps: Wraps {
+                epochs: vec![],
+                devices: wrap_extensions(&[ShareExtension::Adoption(FileRef::new(file_id))]),
+            },
+        },
+        Payload::Grant {
+            file_id,
+            wraps: Wraps { epochs: vec![], devices: wrap_extensions(&[ShareExtension::AdoptionSaved]) },
+        },
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

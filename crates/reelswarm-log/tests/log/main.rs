@@ -9,6 +9,7 @@ mod finalization;
 mod fold_properties;
 mod history;
 mod keys;
+mod leavers;
 mod membership;
 mod naive_fold;
 mod owed_keys;

@@ -447,10 +447,19 @@ impl NaiveFold {
             }
         }
         let (share_validity, best_shares) = shares.pop_last().unwrap_or((Validity::Void, BTreeMap::new()));
+        let is_discarded = |share_id: &EntryId| {
+            let is_listed =
+                |revoke: &Revoke| [share_id, &Revoke::DISCARD_MARKER].iter().all(|id| revoke.entry_ids.contains(id));
+            let mut removals = self.list_removals(number.device, Validity::Valid).into_iter();
+            removals.any(|(_, removal)| matches!(removal.target, RemovalTarget::Member(_)))
+                && self.get_revocation(number.device, is_listed, |_, removal| removal.survivors.contains(share_id))
+                    == Validity::Valid
+        };
         let state = match best_shares.values().next() {
             _ if self.get_identity(number.device).is_none() => FileState::Unknown,
             Some(_) if retraction == Validity::Unconfirmed => FileState::Withdrawn,
             _ if retraction != Validity::Void => FileState::Retracted,
+            Some(_) if share_validity == Validity::Void && best_shares.keys().any(is_discarded) => FileState::Retracted,
             Some(_) if share_validity == Validity::Void => FileState::Voided,
             Some(content) if best_shares.values().all(|other| other == content) => FileState::Live,
             Some(_) => FileState::Conflicted,

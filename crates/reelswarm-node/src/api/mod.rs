@@ -11,6 +11,7 @@ mod file_stream;
 pub mod fleet_messages;
 mod handlers;
 pub mod item_messages;
+pub mod leaver_messages;
 pub mod messages;
 mod metrics;
 pub mod mount_messages;

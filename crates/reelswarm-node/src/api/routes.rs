@@ -16,10 +16,11 @@ use super::delivery_messages::{Delivery, GetDelivery, SendFile};
 use super::enrollment_messages::{ApproveMachines, ListWaitingMachines, MachineList};
 use super::fleet_messages::{DeviceList, FleetReport, GetFleet, ListDevices, RecoverableList};
 use super::handlers::{
-    automation, delivery, diagnosis, enrollment, fetching, fleet, membership, mount, own_files, projects, queries,
-    reading, reports, requests, sharing, sites, storage, web_page,
+    automation, delivery, diagnosis, enrollment, fetching, fleet, leavers, membership, mount, own_files, projects,
+    queries, reading, reports, requests, sharing, sites, storage, web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
+use super::leaver_messages::{AdoptFiles, DiscardFiles, LeaverFiles, LeaverList, ListLeavers};
 use super::messages::*;
 use super::mount_messages::{FollowReadableFiles, OpenMountedFile, ReadMountedFile, StreamedReply};
 use super::project_messages::{
@@ -152,6 +153,9 @@ define_routes! {
     POST "/v1/reject"        RejectEntries    => Change<DecisionOutcome>,   membership::reject_entries, BestEffort;
     GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
     POST "/v1/restore"       RestoreFile      => Change<FileReference>,     membership::restore_file, BestEffort;
+    GET  "/v1/leavers"       ListLeavers      => LeaverList,                leavers::list_leavers;
+    POST "/v1/adopt"         AdoptFiles       => Change<LeaverFiles>,       leavers::adopt_files;
+    POST "/v1/discard"       DiscardFiles     => Change<LeaverFiles>,       leavers::discard_files;
     GET  "/v1/sites"         ListSites        => SiteList,                  sites::list_sites;
     POST "/v1/sites/add"     AddSiteNetworks  => Change<Site>,              sites::add_networks, BestEffort;
     POST "/v1/sites/remove"  RemoveSiteNetworks => Change<Site>,            sites::remove_networks, BestEffort;

@@ -46,8 +46,14 @@ pub(super) fn describe_change(replica: &Replica, change: &LogChange, recorded_at
             Some(Payload::Share { file_id, description, .. }) => {
                 let detail = format!("{} bytes", description.size_bytes);
                 add_record(AuditAction::Share, Some((file_id, read_entry_file(replica, entry, &[]))), detail);
+                if let Some(original_id) = log.find_original(file_id) {
+                    let detail = format!("file {original_id} of {}", describe_sharer(log, original_id));
+                    add_record(AuditAction::Adopt, Some((file_id, read_entry_file(replica, entry, &[]))), detail);
+                }
             }
-            Some(Payload::Grant { file_id, .. }) if is_from_sharer(log, entry, file_id) => {
+            Some(Payload::Grant { file_id, .. })
+                if is_from_sharer(log, entry, file_id) && !entry.is_adoption_report() =>
+            {
                 let action = if entry.is_send() { AuditAction::Send } else { AuditAction::Reshare };
                 add_record(action, Some((file_id, find_changed_file(replica, change, file_id))), String::new());
             }
@@ -62,6 +68,12 @@ pub(super) fn describe_change(replica: &Replica, change: &LogChange, recorded_at
             Some(Payload::Reject { device_id, .. }) if may_remove(log, entry.author()) => {
                 let detail = describe_target(log, RemovalTarget::Device(device_id));
                 add_record(AuditAction::Reject, None, detail);
+            }
+            Some(Payload::Revoke(revoke)) if may_remove(log, entry.author()) => {
+                for file_id in log.list_discarded_files(&revoke) {
+                    let detail = format!("shared by {}", describe_sharer(log, file_id));
+                    add_record(AuditAction::Discard, Some((file_id, find_file(replica, file_id))), detail);
+                }
             }
             Some(Payload::Project(change)) if may_remove(log, entry.author()) => {
                 add_record(AuditAction::Project, None, describe_project_change(log, change));
@@ -94,6 +106,11 @@ fn describe_target(log: &Log, target: RemovalTarget) -> String {
         RemovalTarget::Member(id) => log.get_member_name(id).map(|name| format!("member {name} ({id})")),
     };
     description.unwrap_or_else(|| target.to_string())
+}
+
+fn describe_sharer(log: &Log, file_id: FileId) -> String {
+    let member_id = log.get_member_id(file_id.device());
+    describe_target(log, member_id.map_or(RemovalTarget::Device(file_id.device()), RemovalTarget::Member))
 }
 
 fn describe_device(log: &Log, device_id: DeviceId) -> Option<String> {

@@ -36,6 +36,9 @@ pub enum AuditAction {
     Reshare,
     Send,
     Retract,
+    /// Follows the `Share` record of an adoption.
+    Adopt,
+    Discard,
     Fetch,
     Play,
     Recover,

@@ -25,7 +25,7 @@ impl AuditLog {
         let write_records = move || {
             audit_log.write_pending_events(|record| {
                 // A file without a name was never listed on this device.
-                if let (AuditAction::Retract, Some(file_id), Some(name)) =
+                if let (AuditAction::Retract | AuditAction::Discard, Some(file_id), Some(name)) =
                     (record.action, record.file_id, &record.file_name)
                 {
                     audit_log.file_events.append_event(

@@ -436,6 +436,16 @@ impl Subscriber<'_> {
                 return None;
             }
             let (log, audience) = (replica.log(), Audience::new(file.project_id));
+            // An adoption has the content of an old share. It is delivered only if the rule misses that one.
+            let is_covered = |original_id| {
+                self.state.is_handled(original_id)
+                    || (self.rule.sharer.is_some() && !self.rule.include_existing)
+                    || (find_file(replica, original_id).is_some_and(|file| is_fetchable(file.state) && filter(&file))
+                        && replica.unwrap_file_key(original_id).is_ok())
+            };
+            if !self.rule.addressed && log.iter_originals(file_id).any(is_covered) {
+                return None;
+            }
             let is_forged = file.project_id.is_some_and(|project_id| !log.is_project_member_file(project_id, file_id));
             if is_forged || (file.is_unreadable() && !log.is_in_audience(audience, replica.device_id())) {
                 return None;

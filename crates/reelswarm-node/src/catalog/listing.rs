@@ -95,6 +95,12 @@ impl Catalog {
         self.select_files(FileState::is_listed, is_match, order, page)
     }
 
+    /// Returns the listed and the voided files that pass `is_match`.
+    pub fn search_stored_files(&self, is_match: impl Fn(&FileAttributes) -> bool) -> FileSelection {
+        let is_stored = |state: FileState| state.is_listed() || state == FileState::Voided;
+        self.select_files(is_stored, is_match, FileOrder::PrivateName, 0..usize::MAX)
+    }
+
     /// Returns the shares that a removal missed.
     pub fn list_voided_files(&self) -> Vec<FileSummary> {
         self.select_files(|state| state == FileState::Voided, |_| true, FileOrder::Name, 0..usize::MAX)

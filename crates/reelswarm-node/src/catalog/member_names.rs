@@ -20,6 +20,16 @@ impl Catalog {
         self.resolve_candidate(selector, |_, _| true)
     }
 
+    /// Returns the member that has left with the name or ID prefix `selector`, also if a current member has taken its name.
+    pub fn resolve_former_member(&self, selector: &str) -> Result<MemberId, NodeError> {
+        let has_left = |log: &Log, id| log.get_member_id(id).is_some_and(|member_id| log.has_member_left(member_id));
+        let member_id = match self.replica.read_log(|log| select_member(log, selector, |id| has_left(log, id)))? {
+            Some(member_id) => member_id,
+            None => self.resolve_any_member(selector)?,
+        };
+        Ok(self.replica.read_log(|log| log.require_former_member(member_id)).map(|()| member_id)?)
+    }
+
     fn resolve_candidate(
         &self,
         selector: &str,

@@ -23,7 +23,7 @@ use crate::removal::{
 use crate::replica::{self, DriverHooks, ReplicaHandle, run_driver};
 use crate::retention::{Retention, Witnesses, run_retained_pin_replication, run_retention_server};
 use crate::rpc::{RpcClient, RpcRouter};
-use crate::sharing::{Shares, run_share_monitor};
+use crate::sharing::{Shares, run_adoption_reports, run_share_monitor};
 use crate::tasks::BackgroundTasks;
 use crate::transfer::{PieceSender, TransferContext, Transfers};
 use crate::transport::{GuestRequest, LinkEvent, Transport, TransportEvents, UploadStream};
@@ -183,6 +183,7 @@ impl Components {
         tasks.spawn(run_audit_writer(self.audit_log.clone()));
         tasks.spawn(run_event_writer(self.replica.clone(), self.file_events.clone()));
         tasks.spawn(run_share_monitor(self.shares.clone()));
+        tasks.spawn(run_adoption_reports(self.shares.clone()));
         tasks.spawn(run_reinstatement_polls(self.rpc.clone()));
         tasks.spawn(run_cache_reviews(self.cache_review.clone()));
         if cfg!(target_os = "macos") {

@@ -293,10 +293,15 @@ pub async fn restore_file(
         ChangeSelector { max_age: None, files: &files, grace_period }.list_candidates(removals, &removed_ids).await?;
     retractions.retain(|kept| kept.change.is_retraction);
     let voided_files = removals.catalog.list_voided_files();
+    let discarded_files = removals.list_discarded_files(&removed_ids).await;
     let candidates = (retractions.iter().map(|kept| (kept.change.file_id, Some(kept.name.as_str()))))
-        .chain(voided_files.iter().map(|file| (file.file_id, Some(file.name.as_str()))));
+        .chain(voided_files.iter().map(|file| (file.file_id, Some(file.name.as_str()))))
+        .chain(discarded_files.iter().map(|(file_id, name)| (*file_id, Some(name.as_str()))));
     let file_id = select_candidate(BTreeMap::from_iter(candidates), selector, &RESTORABLE_FILES)?;
     retractions.retain(|kept| kept.change.file_id == file_id);
+    if discarded_files.contains_key(&file_id) {
+        removals.require_retained_copy(file_id).await?;
+    }
     if retractions.is_empty() {
         removals.replica.run_command(Command::RestoreShare { file_id, root_key }).await?;
         return Ok((file_id, false));

@@ -3,6 +3,7 @@
 mod announcements;
 mod cache_review;
 mod check;
+mod discard;
 mod erasure;
 mod inventory;
 mod kept_changes;

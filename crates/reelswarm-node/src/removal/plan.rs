@@ -49,7 +49,7 @@ pub struct RemovalPlan {
     /// The files whose last listed copy or key holder is removed. Only a preview has them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_files: Vec<LostFile>,
-    /// The listed files of a member who has no device left. Nobody can retract or reshare them.
+    /// The listed files of a member who has no device left. They can only be adopted or discarded.
     pub unretractable_files: Vec<SharerCount>,
     pub warnings: Vec<String>,
     /// Present if the removal also rejects its targets.
@@ -151,7 +151,11 @@ fn select_devices(
     kept: KeptDevices,
 ) -> Result<RemovalPlan, NodeError> {
     replica.read_log(|log| {
-        let target = selector.select_target(log, &DEVICES, |device_id| !log.has_valid_removal(device_id))?;
+        // `discard` needs the removal of the member, also if all of its devices are removed.
+        let lacks_removal =
+            |member_id| selector.device.is_none() && !log.is_target_removed(RemovalTarget::Member(member_id));
+        let is_candidate = |id| !log.has_valid_removal(id) || log.get_member_id(id).is_some_and(lacks_removal);
+        let target = selector.select_target(log, &DEVICES, is_candidate)?;
         let mut device_ids = log.list_covered_devices(target);
         device_ids.retain(|&device_id| !log.has_valid_removal(device_id));
         // A removed device has no links, so it could not publish its own removal.

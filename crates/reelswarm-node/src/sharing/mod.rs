@@ -1,5 +1,6 @@
 //! This device's shares, from their creation until they are saved, and the holders of their keys.
 
+mod adoptions;
 mod key_survey;
 mod monitor;
 mod own_shares;
@@ -13,6 +14,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use reelswarm_crypto::FileId;
 
+use self::adoptions::Adoptions;
+pub(crate) use self::adoptions::run_adoption_reports;
 pub(crate) use self::key_survey::KeySurvey;
 pub(crate) use self::monitor::{ShareMonitor, run_share_monitor};
 pub use self::own_shares::ShareDescription;
@@ -40,6 +43,7 @@ struct State {
     /// Why the sealing of a share waits. Locked after the replica and `failed_shares`.
     sealing_delays: Mutex<BTreeMap<FileId, String>>,
     monitor: ShareMonitor,
+    adoptions: Adoptions,
 }
 
 impl Shares {
@@ -59,6 +63,7 @@ impl Shares {
                 failed_shares: Mutex::new(failed_shares),
                 sealing_delays: Mutex::default(),
                 monitor,
+                adoptions: Adoptions::default(),
             }),
         }
     }

@@ -99,21 +99,25 @@ impl Shares {
 
     /// Publishes an offer. Either [`Self::finish_share`] or [`Self::fail_share`] must follow.
     pub async fn begin_share(&self, description: ShareDescription) -> Result<(FileId, FileKey), NodeError> {
-        // Before the first reconciliation, only a caller that asked for the local view gets here.
-        if self.replica.has_reconciled() {
-            self.replica.wait_until_synced().await;
-        }
         let ShareDescription { name, size_bytes, kind, tags, copy_count, replaced_id, audience, recipients } =
             description;
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
         let name = description.name.clone();
-        match self.replica.run_command(Command::BeginShare { description, replaced_id, audience, recipients }).await? {
+        self.publish_offer(Command::BeginShare { description, replaced_id, audience, recipients }, name).await
+    }
+
+    pub(super) async fn publish_offer(&self, command: Command, name: String) -> Result<(FileId, FileKey), NodeError> {
+        // Before the first reconciliation, only a caller that asked for the local view gets here.
+        if self.replica.has_reconciled() {
+            self.replica.wait_until_synced().await;
+        }
+        match self.replica.run_command(command).await? {
             CommandOutput::ShareBegun { file_id, file_key } => {
                 self.state.monitor.add_share(file_id, name);
                 Ok((file_id, file_key))
             }
-            output => unreachable!("BeginShare returned {output:?}"),
+            output => unreachable!("the command for an offer returned {output:?}"),
         }
     }
 

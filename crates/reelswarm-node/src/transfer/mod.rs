@@ -3,6 +3,7 @@
 //! One task (`engine`) runs the swarm state machine for all files. Hashing, encryption and disk I/O
 //! run on blocking threads, one piece at a time, so that they overlap with the transfer. So does most of the read-back.
 
+mod adoption;
 mod claimed_piece;
 mod delta;
 mod directory;

@@ -34,7 +34,7 @@ impl Transfers {
     }
 
     pub(super) fn get_record_limit(&self, file_id: FileId) -> usize {
-        self.context.replica.read_log(|log| log.get_file_audience(file_id)).get_record_limit()
+        self.context.replica.read_log(|log| log.get_record_limit(file_id))
     }
 
     /// An Ed25519 signature is deterministic.

@@ -2,12 +2,13 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use reelswarm_crypto::{FileId, FileKey, PieceLayout};
 use reelswarm_log::FileState;
 use reelswarm_proto::transfer::{FileUse, TransferKind};
-use reelswarm_store::{DatabaseBatch, PieceCopy, Source, StoredCopy, shorten_file_record};
+use reelswarm_store::{DatabaseBatch, PieceCopy, Source, SourceReference, StoredCopy, shorten_file_record};
 use tokio_util::sync::CancellationToken;
 
 use super::delta::RecipeWriter;
@@ -60,10 +61,9 @@ impl Transfers {
         let mut warnings = source.warnings().to_vec();
         warnings.extend(shorten_file_record(&mut source.encode_file_record(), selected.get_record_limit()));
         warnings.iter().for_each(|reason| tracing::warn!(?name, ?reason, "a share lacks metadata"));
-        let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
         let description = ShareDescription {
             name,
-            size_bytes: layout.size_bytes(),
+            size_bytes: source.size_bytes(),
             kind: source.kind(),
             tags,
             copy_count,
@@ -71,12 +71,25 @@ impl Transfers {
             audience,
             recipients,
         };
+        let shares = self.context.shares.clone();
+        let begin_share = async move { shares.begin_share(description).await };
+        Ok((self.start_seal(begin_share, source, reference, origin, replaced_id).await?, warnings))
+    }
 
+    /// Seals `source` as the file that `begin_share` offers. `base_id` is the first candidate for the base of a delta.
+    pub(super) async fn start_seal(
+        &self,
+        begin_share: impl Future<Output = Result<(FileId, FileKey), NodeError>> + Send + 'static,
+        source: Source,
+        reference: SourceReference,
+        origin: Option<PathBuf>,
+        base_id: Option<FileId>,
+    ) -> Result<FileId, NodeError> {
+        let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
         // A task of its own, so that a client that disconnects cannot leave an offer without an outcome.
         let (transfers, (reply, mut start_result)) = (self.clone(), tokio::sync::mpsc::channel(1));
         tokio::spawn(async move {
-            let shares = &transfers.context.shares;
-            let (file_id, file_key) = match shares.begin_share(description).await {
+            let (file_id, file_key) = match begin_share.await {
                 Ok(share) => share,
                 Err(error) => return drop(reply.try_send(Err(error))),
             };
@@ -91,11 +104,11 @@ impl Transfers {
             };
             let seal = Seal { file_id, layout, journal: Arc::new(journal), intent };
             let on_start = || drop(reply.try_send(Ok(file_id)));
-            let result = transfers.seal_new_share(&seal, file_key, source, replaced_id, on_start).await;
+            let result = transfers.seal_new_share(&seal, file_key, source, base_id, on_start).await;
             transfers.end_seal(seal, &result).await;
             drop(reply.try_send(result.map(|()| file_id)));
         });
-        Ok((start_result.recv().await.ok_or_else(NodeError::daemon_stopping)??, warnings))
+        start_result.recv().await.ok_or_else(NodeError::daemon_stopping)?
     }
 
     /// Call it once, with the journals whose shares the replica has got as `resumed_ids`.
@@ -129,7 +142,7 @@ impl Transfers {
         seal: &Seal,
         file_key: FileKey,
         source: Source,
-        replaced_id: Option<FileId>,
+        base_id: Option<FileId>,
         on_start: impl FnOnce(),
     ) -> Result<(), NodeError> {
         let (journal, intent) = (seal.journal.clone(), seal.intent.clone());
@@ -139,7 +152,7 @@ impl Transfers {
         on_start();
         let (context, session, key) = (self.context.clone(), target.guard.session.clone(), file_key.clone());
         let start_writer =
-            move || Ok::<_, NodeError>((RecipeWriter::start(&context, &session, &key, &source, replaced_id), source));
+            move || Ok::<_, NodeError>((RecipeWriter::start(&context, &session, &key, &source, base_id), source));
         let (recipe_writer, source) = run_blocking(start_writer).await?;
         self.complete_share(seal, &target, file_key, source, recipe_writer).await
     }

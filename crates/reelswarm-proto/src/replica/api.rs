@@ -38,6 +38,10 @@ pub enum Command {
         /// The file is sent to these in the same write.
         recipients: Vec<Recipient>,
     },
+    /// As `BeginShare`, for the content of a file whose sharer has left.
+    BeginAdoption(FileId),
+    /// Publishes that these adoptions by this device are saved. It skips those that are not.
+    ReportAdoptions(Vec<FileId>),
     /// Publishes the share and pins the local copy, which must be committed.
     FinishShare {
         file_id: FileId,
@@ -118,6 +122,12 @@ pub enum Command {
     /// Makes a voided share live again.
     RestoreShare {
         file_id: FileId,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// Hides files of a removed member in one write, or none. Their copies are freed after the grace period.
+    Discard {
+        member_id: MemberId,
+        file_ids: Vec<FileId>,
         root_key: Option<Arc<SigningKey>>,
     },
     ChangeSite(reelswarm_log::SiteChange),

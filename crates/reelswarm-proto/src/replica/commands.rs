@@ -4,7 +4,8 @@
 
 use reelswarm_crypto::{FileId, FileKey, MAX_FILE_BYTES, SigningKey};
 use reelswarm_log::{
-    Audience, Author, AuthorError, FileDescription, FileState, Manifest, Recipient, RemovalTarget, VerifiedEntry,
+    Audience, Author, AuthorError, FileDescription, FileState, Manifest, MemberId, Recipient, RemovalTarget,
+    VerifiedEntry,
 };
 
 use super::{
@@ -38,6 +39,15 @@ impl Replica {
         root_key: Option<&SigningKey>,
     ) -> Result<(), AuthorError> {
         attach_root_key(self.core.get_author(), root_key).check_removal(target)
+    }
+
+    /// Checks that this device may submit a [`Command::Discard`] for `member_id`.
+    pub fn check_discard_authority(
+        &self,
+        member_id: MemberId,
+        root_key: Option<&SigningKey>,
+    ) -> Result<(), AuthorError> {
+        attach_root_key(self.core.get_author(), root_key).check_discard_authority(member_id)
     }
 
     /// Checks that this device may submit a [`Command::Retract`] of `file_id`.
@@ -92,6 +102,16 @@ impl Replica {
         let entries = match command {
             Command::BeginShare { description, replaced_id, audience, recipients } => {
                 return self.begin_share(description, replaced_id, audience, &recipients);
+            }
+            Command::BeginAdoption(original_id) => {
+                let (file_id, file_key) = self.generate_file();
+                let entries = self.core.get_author().offer_adoption(file_id, &file_key, original_id, &mut self.rng)?;
+                self.next_share_number.counter += 1;
+                return Ok((CommandOutput::ShareBegun { file_id, file_key }, entries));
+            }
+            Command::ReportAdoptions(file_ids) => {
+                let saved_ids = file_ids.into_iter().filter(|&file_id| self.is_share_saved(file_id));
+                saved_ids.map(|file_id| author.report_saved_adoption(file_id)).collect::<Result<Vec<_>, _>>()?.concat()
             }
             Command::FinishShare { file_id, manifest_root, sealed_digest, record } => {
                 self.finish_share(file_id, Manifest { root: manifest_root, sealed_digest }, &record)?
@@ -158,6 +178,9 @@ impl Replica {
             }
             Command::RestoreShare { file_id, root_key } => {
                 attach_root_key(author, root_key.as_deref()).restore_share(file_id)?
+            }
+            Command::Discard { member_id, file_ids, root_key } => {
+                attach_root_key(author, root_key.as_deref()).discard_files(member_id, &file_ids)?
             }
             Command::ChangeSite(change) => author.change_site(change)?,
             Command::ChangeProjects(command) => author.change_projects(command)?,
@@ -240,13 +263,18 @@ impl Replica {
         if description.size_bytes > MAX_FILE_BYTES {
             return Err(ReplicaError::FileTooLarge { size_bytes: description.size_bytes });
         }
-        let file_key = FileKey::generate(&mut self.rng);
-        let file_id = file_key.compute_file_id(self.next_share_number);
+        let (file_id, file_key) = self.generate_file();
         let (author, shared_at) = (self.core.get_author(), description.shared_at_unix_seconds);
         let mut entries = author.offer_file(file_id, &file_key, description, replaced_id, audience, &mut self.rng)?;
         entries.extend(author.sign_sends(file_id, recipients, shared_at)?);
         self.next_share_number.counter += 1;
         Ok((CommandOutput::ShareBegun { file_id, file_key }, entries))
+    }
+
+    /// The caller advances `next_share_number` once it has signed an offer.
+    fn generate_file(&mut self) -> (FileId, FileKey) {
+        let file_key = FileKey::generate(&mut self.rng);
+        (file_key.compute_file_id(self.next_share_number), file_key)
     }
 
     fn finish_share(

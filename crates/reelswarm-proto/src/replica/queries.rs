@@ -159,6 +159,10 @@ impl Replica {
         self.durability.get_share_status(file_id, self.core.get_context())
     }
 
+    pub fn is_share_saved(&self, file_id: FileId) -> bool {
+        self.get_share_status(file_id).is_some_and(|status| status.state == super::ShareState::Saved)
+    }
+
     /// Returns the devices whose receipts have just saved `file_id`, and whose pins have not reached the log yet.
     pub fn list_unannounced_pinners(&self, file_id: FileId) -> Vec<DeviceId> {
         self.durability.list_unannounced_pinners(file_id)

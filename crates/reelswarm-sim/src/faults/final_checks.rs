@@ -47,6 +47,7 @@ impl World {
         }
         let complete_log = Log::load(self.group_id, self.oracle.history.values().cloned());
         self.check_order_independence(&complete_log)?;
+        self.check_adoption_reports()?;
         self.check_project_files(&complete_log)?;
         self.check_key_access(&complete_log)
     }
@@ -115,7 +116,7 @@ impl World {
             for &file_id in machine.disk.copies.keys().chain(machine.disk.outputs.keys()) {
                 let is_retracted = log.get_file_state(file_id) == FileState::Retracted;
                 require!(
-                    !is_retracted,
+                    !is_retracted || log.find_pending_adoption(file_id).is_some(),
                     "machine {machine_index} keeps retracted file {file_id} beyond its grace period"
                 );
             }

@@ -6,6 +6,7 @@
 mod final_checks;
 mod forgery;
 mod injection;
+mod leavers;
 mod oracle;
 mod projects;
 mod transfer;

@@ -13,6 +13,7 @@ use reelswarm_proto::durability::{DurabilityMessage, Operation};
 use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
 use reelswarm_proto::sync::SyncState;
 
+use super::leavers::has_current_device;
 use super::projects::{RequestedMembers, has_removed_admin};
 use super::versions::{VersionPaths, derive_lost_files};
 use super::workload::Continuation;
@@ -32,7 +33,11 @@ pub(super) struct FileRecord {
     pub is_saved: bool,
     /// A device of the sharer has issued a retraction, successfully or not.
     pub is_retraction_requested: bool,
-    /// A disk has had that retraction. One that failed must end no pin.
+    /// An admin has issued a discard, successfully or not.
+    pub is_discard_requested: bool,
+    /// The file that this one adopts.
+    pub original_id: Option<FileId>,
+    /// A disk has had that retraction or discard. One that failed must end no pin.
     pub is_retraction_stored: bool,
     /// The machines that have a complete, synced and pinned copy.
     pub pinning_machines: BTreeSet<usize>,
@@ -84,6 +89,8 @@ impl FileRecord {
             manifest,
             is_saved: false,
             is_retraction_requested: false,
+            is_discard_requested: false,
+            original_id: None,
             is_retraction_stored: false,
             pinning_machines: BTreeSet::new(),
             releasing_machines: BTreeSet::new(),
@@ -133,11 +140,13 @@ impl FileRecord {
     fn check_listing(&mut self, file_id: FileId, log: &Log, process_id: u64) -> CheckResult {
         let state = log.get_file_state(file_id);
         require!(state != FileState::Conflicted, "P2: {file_id} is conflicted, but its sharer signed one share");
+        let may_be_discarded = self.is_discard_requested && !has_current_device(log, self);
         require!(
-            !state.is_retracted() || self.is_retraction_requested,
-            "P2: {file_id} is retracted, but not by its sharer"
+            !state.is_retracted() || self.is_retraction_requested || may_be_discarded,
+            "P2: {file_id} is retracted, but neither by its sharer nor by an admin after the sharer's removal"
         );
-        if state.is_retracted() {
+        // A discard ends with the removal on which it rests, or with a restoration.
+        if state.is_retracted() && !may_be_discarded {
             self.retracting_processes.insert(process_id);
         }
         require!(
@@ -145,7 +154,7 @@ impl FileRecord {
             "I13: {file_id} is {state} after its retraction"
         );
         require!(
-            state != FileState::Voided || has_rejection(log, file_id),
+            state != FileState::Voided || has_rejection(log, file_id) || may_be_discarded,
             "I13: {file_id} is voided without a rejection"
         );
         if let Some(file) = log.get_file(file_id) {
@@ -263,7 +272,8 @@ impl World {
         }
         let stored_log = LazyCell::new(|| machine.disk.load_log(self.group_id));
         for (&file_id, file) in &mut self.oracle.files {
-            if has_entries && file.is_retraction_requested && !file.is_retraction_stored {
+            if has_entries && (file.is_retraction_requested || file.is_discard_requested) && !file.is_retraction_stored
+            {
                 file.is_retraction_stored = stored_log.get_file_state(file_id).is_retracted();
             }
         }
@@ -366,7 +376,7 @@ impl World {
 
     pub fn check_pins(&mut self, machine_index: usize) -> CheckResult {
         let machine = &self.machines[machine_index];
-        let mut changes = Vec::new();
+        let (mut changes, mut expired_ids) = (Vec::new(), Vec::new());
         for (&file_id, file) in &mut self.oracle.files {
             let is_pinned = machine.disk.has_committed_copy(file_id)
                 && machine.get_replica().get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
@@ -377,7 +387,8 @@ impl World {
             let machines = &mut file.pinning_machines;
             let has_changed = if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) };
             if has_changed && !is_pinned {
-                file.releasing_machines.remove(&machine_index);
+                // A handover that began before a discard can end after it.
+                expired_ids.extend((!file.releasing_machines.remove(&machine_index)).then_some(file_id));
             }
             if has_changed {
                 changes.push((file_id, if is_pinned { "check.PinCreated" } else { "check.PinReleased" }));
@@ -388,7 +399,7 @@ impl World {
             self.trace_event(machine_index, format_args!("{name} {file_id:?}"));
             self.count_event(name);
         }
-        Ok(())
+        expired_ids.into_iter().try_for_each(|file_id| self.check_expiry(machine_index, file_id))
     }
 
     fn check_saved_shares(&mut self, machine_index: usize) -> CheckResult {

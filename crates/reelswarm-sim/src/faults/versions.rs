@@ -56,6 +56,10 @@ impl VersionPaths {
         self.0.insert(file_id, [ancestor_ids, &[file_id]].concat());
     }
 
+    pub fn get_path(&self, file_id: FileId) -> &[FileId] {
+        &self.0[&file_id]
+    }
+
     /// Returns the last lost descendant of `replaced_id` if no intact version replaces it, and otherwise `replaced_id`.
     fn derive_parent(&self, replaced_id: FileId, log: &Log) -> FileId {
         let lost_ids = derive_lost_files(log);

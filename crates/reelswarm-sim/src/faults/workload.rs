@@ -17,7 +17,7 @@ use crate::cluster::Device;
 use crate::cluster::JobKey;
 
 pub(super) const MAX_MACHINE_COUNT: usize = 10;
-const MAX_FILE_COUNT: usize = 14;
+pub(super) const MAX_FILE_COUNT: usize = 14;
 const MAX_REMOVAL_COUNT: usize = 3;
 const MAX_PIECE_COUNT: u64 = 6;
 
@@ -42,9 +42,11 @@ pub(super) enum Operation {
     AdmitDevice,
     Remove,
     ReviewRemovals,
+    Adopt,
+    Discard,
 }
 
-pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 18] = [
+pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 20] = [
     (Operation::Share, 6),
     (Operation::ShareVersion, 5),
     (Operation::ShareInProject, 5),
@@ -63,6 +65,8 @@ pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 18] = [
     (Operation::AdmitDevice, 1),
     (Operation::Remove, 1),
     (Operation::ReviewRemovals, 2),
+    (Operation::Adopt, 5),
+    (Operation::Discard, 5),
 ];
 
 /// What the simulator does when a command completes.
@@ -71,8 +75,10 @@ pub(super) enum Continuation {
     #[default]
     None,
     BeginShare {
-        description: FileDescription,
+        description: Box<FileDescription>,
         replaced_id: Option<FileId>,
+        /// The file that this one adopts.
+        original_id: Option<FileId>,
         audience: Audience,
         key_recipients: BTreeSet<DeviceId>,
     },
@@ -80,6 +86,7 @@ pub(super) enum Continuation {
     FinishShare(FileId),
     Retract(FileId),
     Reshare(FileId),
+    Discard,
     Admit(Box<Device>),
 }
 
@@ -116,6 +123,8 @@ impl World {
             (Operation::AdmitDevice, _) => self.admit_device(machine_index, Invitation::Device { member_id }),
             (Operation::Remove, _) => self.remove_random_target(machine_index),
             (Operation::ReviewRemovals, _) => self.review_removals(machine_index),
+            (Operation::Adopt, _) => self.adopt_file(machine_index),
+            (Operation::Discard, _) => self.discard_file(machine_index),
             (_, None) => {}
             (Operation::ShareVersion, Some(_)) => self.begin_share(machine_index, file_id, None),
             (Operation::FetchLatest, Some(file_id)) => self.fetch_latest(machine_index, file_id),
@@ -140,6 +149,7 @@ impl World {
                 self.submit_command(machine_index, Command::Reshare(file_id), Continuation::Reshare(file_id));
             }
         }
+        self.report_adoptions(machine_index);
         self.drain_actions(machine_index)
     }
 
@@ -173,8 +183,9 @@ impl World {
         let inherited = replaced_id.map(|file_id| self.oracle.files[&file_id].audience);
         let audience = requested.or(inherited).unwrap_or(Audience::Everyone);
         let continuation = Continuation::BeginShare {
-            description: description.clone(),
+            description: description.clone().into(),
             replaced_id,
+            original_id: None,
             audience,
             key_recipients: BTreeSet::new(),
         };
@@ -259,18 +270,34 @@ impl World {
         let get_stored_state = |file_id| machine.disk.load_log(self.group_id).get_file_state(file_id);
         match (continuation, result) {
             (
-                Continuation::BeginShare { description, replaced_id, audience, key_recipients },
+                Continuation::BeginShare { mut description, mut replaced_id, original_id, audience, key_recipients },
                 Ok(CommandOutput::ShareBegun { file_id, file_key }),
             ) => {
                 let root = Digest::from_bytes(self.rng.random());
                 let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
-                let file =
-                    FileRecord::new(file_id, machine.device.member_id, audience, description, manifest, key_recipients);
+                if let Some(original_id) = original_id {
+                    let log = machine.get_replica().log();
+                    let copy_count = log.get_file(file_id).map(|file| file.description.copy_count);
+                    description.copy_count = description.copy_count.min(copy_count.unwrap_or(u8::MAX));
+                    replaced_id = self.derive_adopted_ancestor(original_id, log);
+                }
+                let mut file = FileRecord::new(
+                    file_id,
+                    machine.device.member_id,
+                    audience,
+                    *description,
+                    manifest,
+                    key_recipients,
+                );
+                file.original_id = original_id;
                 require!(self.oracle.files.insert(file_id, file).is_none(), "I8: file ID {file_id} is used twice");
                 if let Some(replaced_id) = replaced_id {
                     let is_sharer = self.oracle.files[&replaced_id].sharer == machine.device.member_id;
                     require!(is_sharer, "P2: machine {machine_index} replaces {replaced_id} of another member");
                     self.count_event("completed.ShareVersion");
+                }
+                if original_id.is_some() {
+                    self.count_event("completed.Adopt");
                 }
                 let process = self.machines[machine_index].process.as_ref().expect("the command has completed");
                 self.oracle.version_paths.add_file(file_id, replaced_id, process.replica.log());
@@ -297,6 +324,7 @@ impl World {
                 );
                 self.count_event("completed.Retract");
             }
+            (Continuation::Discard, Ok(_)) => self.count_event("completed.Discard"),
             (Continuation::Admit(mut device), Ok(_)) => {
                 device.store_contacts(machine.get_replica().log());
                 let joiner_index = self.add_machine(*device);

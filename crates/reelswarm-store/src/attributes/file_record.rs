@@ -92,7 +92,7 @@ pub fn shorten_file_record(encoded: &mut Vec<u8>, max_bytes: usize) -> Vec<Strin
         record.is_truncated = true;
         *encoded = record.encode();
         warnings.push(format!(
-            "attribute {:?} is not shared: it has {} bytes, and a single file of a project keeps {max_bytes} bytes of \
+            "attribute {:?} is not shared: it has {} bytes, and this share of a single file keeps {max_bytes} bytes of \
              attributes; share a directory that contains the file",
             String::from_utf8_lossy(&name),
             value.len()

@@ -259,7 +259,7 @@ impl StoredCopy {
         (commit_time.elapsed() < MAX_VERIFICATION_DELAY).then(|| self.read_back.clone())
     }
 
-    pub(super) fn path(&self) -> &Path {
+    pub(crate) fn path(&self) -> &Path {
         &self.path
     }
 

@@ -2,6 +2,7 @@
 
 mod directory;
 mod reference;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -12,11 +13,12 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece};
+use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, combine_subtrees, hash_plaintext_piece};
 use reelswarm_sys::CacheAdvice;
 
 use self::directory::PackedDirectory;
 pub use self::reference::SourceReference;
+use self::stored::StoredContent;
 use self::version::{ItemVersion, wait_for_timestamp_tick};
 use self::writers::{SourceFile, WriterDetector};
 use crate::attributes::{AttributeSnapshot, FileRecord};
@@ -33,7 +35,7 @@ const PREFETCH_DISTANCE_BYTES: u64 = 16 << 20;
 /// Exceeds the distance between concurrent readers.
 const EVICTION_DISTANCE_BYTES: u64 = 64 << 20;
 
-/// A regular file, or a directory presented as its packed stream.
+/// A regular file, a directory presented as its packed stream, or the stored copy of another share.
 pub struct Source {
     path: PathBuf,
     link_policy: LinkPolicy,
@@ -47,6 +49,7 @@ pub struct Source {
 enum Content {
     File { file: SourceFile, version: ItemVersion, writers: WriterDetector, record: FileRecord },
     Directory(PackedDirectory),
+    Stored(Box<StoredContent>),
 }
 
 impl Source {
@@ -104,7 +107,10 @@ impl Source {
 
     /// Fills `plaintext` with piece `index`, and returns its hash.
     pub fn read_piece(&self, layout: PieceLayout, index: u32, plaintext: &mut [u8]) -> Result<SubtreeHash> {
-        self.read_at(layout.plaintext_offset(index), plaintext)?;
+        match &self.content {
+            Content::Stored(stored) => stored.read_piece(index, plaintext)?,
+            _ => self.read_at(layout.plaintext_offset(index), plaintext)?,
+        }
         let subtree_hash = hash_plaintext_piece(layout, index, plaintext);
         if let Content::Directory(directory) = &self.content {
             directory.hash_segments(layout, index, plaintext, subtree_hash);
@@ -113,9 +119,10 @@ impl Source {
     }
 
     pub fn kind(&self) -> ShareKind {
-        match self.content {
+        match &self.content {
             Content::File { .. } => ShareKind::File,
             Content::Directory(_) => ShareKind::Directory,
+            Content::Stored(stored) => stored.kind,
         }
     }
 
@@ -127,6 +134,7 @@ impl Source {
     pub fn encode_file_record(&self) -> Vec<u8> {
         match &self.content {
             Content::File { record, .. } => record.encode(),
+            Content::Stored(stored) => stored.record.clone(),
             Content::Directory(directory) => {
                 let table = directory.listing().digest_table.get();
                 table.map_or(Vec::new(), |table| hash_directory(directory.listing(), &table.digests).to_vec())
@@ -145,6 +153,7 @@ impl Source {
         match &self.content {
             Content::File { file, version, .. } => file.read_unchanged(version, offset, buffer),
             Content::Directory(directory) => directory.read_at(offset, buffer),
+            Content::Stored(stored) => stored.read_unverified(offset, buffer),
         }
     }
 
@@ -168,6 +177,7 @@ impl Source {
                 reelswarm_sys::advise_cache(&file.handle, offset..offset + ADVICE_BLOCK_BYTES, advice)
             }
             Content::Directory(directory) => directory.advise_cache(offset, ADVICE_BLOCK_BYTES as usize, advice),
+            Content::Stored(_) => {}
         }
     }
 
@@ -179,6 +189,8 @@ impl Source {
                 SourceFile::reopen(self.path.clone(), version, writers).map(|()| writers)?
             }
             Content::Directory(directory) => directory.reopen_files().map(|()| directory.writers())?,
+            Content::Stored(stored) if combine_subtrees(layout, expected) == stored.digest => return Ok(()),
+            Content::Stored(_) => return Err(StoreError::SourceChanged { path: self.path.clone() }),
         };
         let (has_writer, mut buffer) = (writers.has_found_writer(), vec![0; layout.piece_bytes()]);
         for (index, expected) in (0..).zip(expected) {
@@ -198,6 +210,7 @@ impl Source {
         match &self.content {
             Content::File { version, .. } => version.needs_second_read(),
             Content::Directory(directory) => directory.needs_second_read(offset, length),
+            Content::Stored(_) => false,
         }
     }
 
@@ -206,6 +219,7 @@ impl Source {
         match &self.content {
             Content::File { version, .. } => version.check_file(fs::metadata(&self.path), &self.path),
             Content::Directory(directory) => directory.verify_unchanged(),
+            Content::Stored(_) => Ok(()),
         }
     }
 }

@@ -70,7 +70,8 @@ impl Source {
     /// Call it before [`Self::finish_digest_table`].
     pub fn build_reference(&self) -> Result<SourceReference> {
         let volumes = self.list_volumes();
-        let has_exact_timestamps = volumes.values().all(|path| has_exact_timestamps(path));
+        let is_stored = matches!(self.content, Content::Stored(_));
+        let has_exact_timestamps = !is_stored && volumes.values().all(|path| has_exact_timestamps(path));
         let mut hasher = blake3::Hasher::new();
         hasher.update(&[self.kind() as u8, has_exact_timestamps.into()]);
         match &self.content {
@@ -79,6 +80,7 @@ impl Source {
                 hasher.update(&record.encode());
             }
             Content::Directory(directory) => directory.hash_items(&mut hasher, has_exact_timestamps),
+            Content::Stored(stored) => _ = hasher.update(stored.digest.as_bytes()),
         }
         let mount_point = find_mount_point(&self.path).add_context("inspect", &self.path)?;
         Ok(SourceReference {
@@ -96,6 +98,7 @@ impl Source {
         let directory = match &self.content {
             Content::File { file, .. } => return self.sync_drive(&file.handle),
             Content::Directory(directory) => directory,
+            Content::Stored(_) => return Ok(()),
         };
         for (device_number, path) in self.list_volumes() {
             let volume = open_on_device(&path, device_number)?;
@@ -120,7 +123,8 @@ impl Source {
         let is_read_failure = matches!(error, StoreError::Io { path, cause, .. } if path.starts_with(&self.path)
             && !matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied));
         let is_remounted = fs::metadata(&self.path).is_ok_and(|metadata| metadata.dev() != self.device_number);
-        is_read_failure || is_remounted || !reference.is_volume_mounted()
+        !matches!(self.content, Content::Stored(_))
+            && (is_read_failure || is_remounted || !reference.is_volume_mounted())
     }
 
     /// Returns one file on each volume, by device number.
@@ -128,6 +132,7 @@ impl Source {
         let mut volumes = BTreeMap::new();
         match &self.content {
             Content::File { .. } => _ = volumes.insert(self.device_number, self.path.clone()),
+            Content::Stored(_) => {}
             Content::Directory(directory) => {
                 for (index, version) in directory.iter_files() {
                     volumes.entry(version.device_number()).or_insert_with(|| directory.get_path(index));

@@ -12,6 +12,7 @@ mod fetching;
 mod installation;
 mod keys;
 mod launcher;
+mod leavers;
 mod membership;
 mod mount;
 mod own_files;
@@ -39,6 +40,7 @@ pub use self::devices::DevicesArguments;
 pub use self::enrollment::EnrollmentCommand;
 pub use self::installation::ServiceManager;
 pub use self::keys::{KeyStorageArguments, KeysCommand};
+pub use self::leavers::{AdoptArguments, DiscardArguments};
 pub use self::mount::MountArguments;
 pub use self::projects::ProjectCommand;
 pub use self::requests::RequestsCommand;
@@ -149,6 +151,8 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         }
         ClientCommand::Confirm { target, admit } => removal::confirm_entries(session, target, admit).await,
         ClientCommand::Reject { target, keep, undo } => removal::reject_entries(session, target, keep, undo).await,
+        ClientCommand::Adopt(arguments) => leavers::adopt_files(session, arguments).await,
+        ClientCommand::Discard(arguments) => leavers::discard_files(session, arguments).await,
         ClientCommand::Voided => membership::list_voided_files(session).await,
         ClientCommand::Restore { selector, root_key } => {
             membership::restore_file(session, selector.file, root_key.path).await

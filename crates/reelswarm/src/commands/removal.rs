@@ -60,7 +60,9 @@ pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> Com
 fn warn_of_unretractable_files(plan: &RemovalPlan) {
     if !plan.unretractable_files.is_empty() {
         let counts = format_sharer_counts(&plan.unretractable_files);
-        print_warnings(&[format!("after this removal, nobody can retract or reshare {counts}")]);
+        print_warnings(&[format!(
+            "after this removal, nobody can retract or reshare {counts}; use `reelswarm adopt` and `discard`"
+        )]);
     }
 }
 

@@ -7,6 +7,7 @@ pub(super) mod diagnosis;
 pub(super) mod enrollment;
 pub(super) mod fetching;
 pub(super) mod fleet;
+pub(super) mod leavers;
 pub(super) mod membership;
 pub(super) mod mount;
 pub(super) mod own_files;

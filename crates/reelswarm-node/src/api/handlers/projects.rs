@@ -15,7 +15,7 @@ use crate::api::project_messages::{
 use crate::catalog::{NamedDevice, ProjectSummary, select_member};
 use crate::error::{ErrorKind, NodeError};
 
-/// The first release that knows projects.
+/// The first release that knows projects and discards.
 const PROJECT_RELEASE_LEVEL: u32 = 2;
 const PROJECT_WIRE_VERSION: u16 = 5;
 
@@ -105,7 +105,7 @@ async fn report_project(services: &Services, project_id: ProjectId) -> Result<Ch
 }
 
 /// The log also tells the release of a sleeping device, but only a link shows a rollback.
-fn list_outdated_devices(services: &Services, is_included: impl Fn(MemberId) -> bool) -> Vec<NamedDevice> {
+pub(super) fn list_outdated_devices(services: &Services, is_included: impl Fn(MemberId) -> bool) -> Vec<NamedDevice> {
     let mut devices: Vec<(DeviceId, Option<u32>)> = services.replica.read_log(|log| {
         let device_ids = log.iter_current_device_ids().filter(|&id| log.get_member_id(id).is_some_and(&is_included));
         // A device whose daemon has not run yet has published no level.

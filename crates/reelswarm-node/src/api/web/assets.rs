@@ -40,6 +40,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/views/file-versions.js",
     "/scripts/views/files.js",
     "/scripts/views/fleet.js",
+    "/scripts/views/leavers.js",
     "/scripts/views/members.js",
     "/scripts/views/projects.js",
     "/scripts/views/removal.js",

@@ -22,6 +22,7 @@ import {
   MAX_CARD_ROW_COUNT,
 } from "../widgets.js";
 import { createAccessCache } from "./file-access.js";
+import { renderLeaversCard } from "./leavers.js";
 import { renderProjectsCard } from "./projects.js";
 import { openRemoval } from "./removal.js";
 import { renderRequestsCard } from "./requests.js";
@@ -54,6 +55,7 @@ let members = [];
 let voidedFiles = [];
 let sites = [];
 let requests = [];
+let leavers = [];
 let projectList = { projects: [], outdated_devices: [] };
 let loadedIndexVersion = 0;
 let loadTimeMs = 0;
@@ -63,9 +65,9 @@ const refreshView = coalesceCalls(async () => {
   if (loadedIndexVersion !== state.indexVersion || Date.now() > loadTimeMs + RELOAD_INTERVAL_MS) {
     [loadedIndexVersion, loadTimeMs] = [state.indexVersion, Date.now()];
     inviteButton.hidden = !state.status.is_admin;
-    const routes = ["members", "voided", "sites", "projects", "requests"];
+    const routes = ["members", "voided", "sites", "projects", "requests", "leavers"];
     const replies = await Promise.all(routes.map((route) => getJson(route)));
-    [{ members }, { files: voidedFiles }, { sites }, projectList, { requests }] = replies;
+    [{ members }, { files: voidedFiles }, { sites }, projectList, { requests }, { leavers }] = replies;
     loadAccess();
   }
   await loadWaitingMachines();
@@ -82,6 +84,7 @@ function renderMembers() {
     renderRequestsCard(requests),
     renderUnconfirmedCard(),
     voidedFiles.length > 0 && createCard("Voided shares", createCardRows(voidedFiles, renderVoidedFile)),
+    renderLeaversCard(leavers, projectList.projects),
     renderProjectsCard(projectList, members),
     createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)),
     renderSitesCard(sites),

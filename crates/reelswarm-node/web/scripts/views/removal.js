@@ -201,7 +201,7 @@ function renderConsequences({ plan, files }) {
     describeFiles(shares, (count, names) => `This voids ${count}: ${names}.`),
     describeFiles(restorations, (count, names) => `This undoes the retraction of ${count}: ${names}.`),
     listRemainingFiles(plan, files).length > 0 &&
-      "A removed member cannot retract or reshare, so members who join later get no key.",
+      "A removed member cannot retract or reshare, so members who join later get no key until a file is adopted.",
     describeAdmittedMembers(plan),
     ended_member && `This leaves ${ended_member} without a device.`,
     ...warnings.map(formatMessage),

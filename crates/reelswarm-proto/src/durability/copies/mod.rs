@@ -36,6 +36,8 @@ use crate::error::ReplicaError;
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Separates the attempts to find room for a copy that the store has lost.
 const ALLOCATION_RETRY_DELAY: Duration = Duration::from_mins(1);
+/// How often a copy that has outlasted its grace period checks whether the adoption of its file is still pending.
+const ADOPTION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// No lack of space ends a grace period this soon, because a volume may be full for only a moment.
 const MIN_RETENTION: Duration = Duration::from_hours(1);
@@ -631,7 +633,12 @@ impl CopyTable {
             return;
         }
         let remaining = self.get_remaining_grace_period(file_id, context.now);
-        let is_expired = remaining == Some(Duration::ZERO) && copy.may_expire;
+        let is_due = remaining == Some(Duration::ZERO) && copy.may_expire;
+        // The admin who discarded the file may not have seen that adoption.
+        let is_expired = is_due && context.log.find_pending_adoption(file_id).is_none();
+        if is_due && !is_expired {
+            self.timers.schedule_timer(file_id, context.now + ADOPTION_POLL_INTERVAL);
+        }
         self.copies.entry(file_id).and_modify(|copy| copy.is_in_grace_period = !is_expired);
         let Some(remaining) = remaining else {
             return self.update_record(file_id, |record| {

@@ -1,0 +1,132 @@
+//! The files of members who have left, and the shares with which other members have adopted them.
+//!
+//! An adoption is an ordinary share with a [`ShareExtension::Adoption`], and changes nothing about its original. Once it is
+//! saved, its device says so in a `Grant` without a key. Every release stores both, and compacts them with the file (I15).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reelswarm_crypto::{DeviceId, FileId};
+
+use crate::decisions::Validity;
+use crate::{
+    AuthorError, EntryKind, FileRef, FileState, Log, MemberId, RemovalTarget, Revoke, ShareExtension, VerifiedEntry,
+    Wraps,
+};
+
+/// Bounds a chain of adoptions, in which members can construct a cycle.
+const MAX_CHAIN_LENGTH: usize = 16;
+
+/// The files that have named each original. The queries check a file's present entry, so nothing is removed.
+pub(crate) type AdoptionTable = BTreeMap<FileRef, BTreeSet<FileId>>;
+
+pub(crate) fn find_original_ref(extensions: Vec<ShareExtension>) -> Option<FileRef> {
+    extensions.into_iter().find_map(|item| if let ShareExtension::Adoption(it) = item { Some(it) } else { None })
+}
+
+impl VerifiedEntry {
+    /// Whether this is the `Grant` that reports an adoption as saved.
+    pub fn is_adoption_report(&self) -> bool {
+        self.kind() == EntryKind::Grant && self.read_extensions().contains(&ShareExtension::AdoptionSaved)
+    }
+}
+
+impl Log {
+    pub(crate) fn index_adoption(&mut self, file_id: FileId, wraps: &Wraps) {
+        if let Some(original_ref) = find_original_ref(wraps.read_extensions()) {
+            self.adoptions.entry(original_ref).or_default().insert(file_id);
+        }
+    }
+
+    /// Whether valid removals have ended the member. One that a rejection would reinstate has not left.
+    pub fn has_member_left(&self, member_id: MemberId) -> bool {
+        let device_ids = self.list_covered_devices(RemovalTarget::Member(member_id));
+        device_ids.iter().any(|&device_id| self.has_valid_removal(device_id))
+            && !device_ids.iter().any(|&device_id| self.is_current(device_id) || self.is_suspended(device_id))
+    }
+
+    pub fn require_former_member(&self, member_id: MemberId) -> Result<(), AuthorError> {
+        let name = self.get_member_name(member_id).unwrap_or_default();
+        self.has_member_left(member_id).then_some(()).ok_or_else(|| AuthorError::MemberNotRemoved(name.to_owned()))
+    }
+
+    /// Returns the file that `file_id` adopts. The claim counts only if both have one audience and one size.
+    pub fn find_original(&self, file_id: FileId) -> Option<FileId> {
+        let get_size = |file_id| Some(self.get_describing_entry(file_id)?.1.view_file()?.size_bytes);
+        let original_ref = find_original_ref(self.get_describing_entry(file_id)?.1.read_extensions())?;
+        let audience = self.get_file_audience(file_id);
+        self.files.resolve_reference(original_ref).find(|&original_id| {
+            !self.is_current(original_id.device())
+                && self.get_file_audience(original_id) == audience
+                && audience.project_id().is_none_or(|project_id| self.is_project_member_file(project_id, file_id))
+                && get_size(original_id) == get_size(file_id)
+        })
+    }
+
+    /// Iterates over the original of `file_id`, the original of that, and so on.
+    pub fn iter_originals(&self, file_id: FileId) -> impl Iterator<Item = FileId> {
+        std::iter::successors(self.find_original(file_id), |&id| self.find_original(id)).take(MAX_CHAIN_LENGTH)
+    }
+
+    /// Iterates over the listed and the offered adoptions of `original_id`.
+    pub fn iter_adoptions(&self, original_id: FileId) -> impl Iterator<Item = FileId> {
+        let file_ids = self.adoptions.get(&FileRef::new(original_id)).into_iter().flatten().copied();
+        file_ids.filter(move |&id| self.is_listed_or_offered(id) && self.find_original(id) == Some(original_id))
+    }
+
+    /// Returns an adoption of `original_id` that is not known to be saved. No copy of the original expires meanwhile.
+    pub fn find_pending_adoption(&self, original_id: FileId) -> Option<FileId> {
+        self.iter_adoptions(original_id).find(|&file_id| !self.is_adoption_saved(file_id))
+    }
+
+    /// Returns the listed and the offered adoptions by `device_id` that it has not reported as saved.
+    pub fn list_unreported_adoptions(&self, device_id: DeviceId) -> Vec<FileId> {
+        let file_ids = self.adoptions.values().flatten().copied().filter(|file_id| file_id.device() == device_id);
+        file_ids.filter(|&file_id| self.is_listed_or_offered(file_id) && !self.is_adoption_saved(file_id)).collect()
+    }
+
+    fn is_adoption_saved(&self, file_id: FileId) -> bool {
+        self.get_file_state(file_id) == FileState::Live
+            && self.files.get_entries(file_id).iter().any(|entry| {
+                entry.author() == file_id.device()
+                    && entry.is_adoption_report()
+                    && self.membership.get_validity(entry) == Validity::Valid
+            })
+    }
+
+    fn is_listed_or_offered(&self, file_id: FileId) -> bool {
+        let state = self.get_file_state(file_id);
+        state.is_listed() || state == FileState::Offered
+    }
+
+    /// Whether an admin has discarded `file_id`. Its state is then `Retracted`, and its entries stay in the log.
+    pub fn is_discarded(&self, file_id: FileId) -> bool {
+        !self.is_current(file_id.device())
+            && self.get_file_state(file_id) == FileState::Retracted
+            && self.files.get_entries(file_id).iter().any(|entry| self.membership.is_discarded(entry))
+    }
+
+    /// Returns the discarded files whose shares `revoke` lists. None unless it is a discard.
+    pub fn list_discarded_files(&self, revoke: &Revoke) -> Vec<FileId> {
+        let entry_ids = BTreeSet::from_iter(revoke.entry_ids.iter().copied());
+        let is_listed = |id| self.files.get_entries(id).iter().any(|entry| entry_ids.contains(&entry.id()));
+        let file_ids = entry_ids.contains(&Revoke::DISCARD_MARKER).then(|| self.list_device_files(revoke.device_id));
+        file_ids.into_iter().flatten().filter(|&id| is_listed(id) && self.is_discarded(id)).collect()
+    }
+
+    /// Returns the file that an adoption of `original_id` replaces: the adoption of its nearest adopted ancestor.
+    pub(crate) fn find_adopted_ancestor(&self, original_id: FileId) -> Result<Option<FileId>, AuthorError> {
+        let (link, sharer_id) = (self.get_version_link(original_id), self.get_member_id(original_id.device()));
+        // A discarded version is in no stack, but keeps its link.
+        let file_ids = self.files.resolve_reference(link.first_ref).chain(self.iter_linked_files(link.first_ref));
+        let adopted_versions = file_ids.filter(|id| self.get_member_id(id.device()) == sharer_id).filter_map(|id| {
+            let number = self.get_describing_entry(id)?.1.read_version_number().unwrap_or(1);
+            Some((number, id, self.iter_adoptions(id).next()?))
+        });
+        let adopted_versions = BTreeSet::from_iter(adopted_versions);
+        if adopted_versions.last().is_some_and(|&(number, ..)| number > link.number()) {
+            return Err(AuthorError::LaterVersionAdopted(original_id));
+        }
+        let ancestor = adopted_versions.into_iter().rfind(|&(number, id, _)| link.may_descend_from(number, id));
+        Ok(ancestor.map(|(.., adoption_id)| adoption_id))
+    }
+}
