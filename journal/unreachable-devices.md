@@ -57,7 +57,39 @@ The link counters had the cause. Every reachable fetcher's uplink was at 96%, an
 
 The last row needs a further threshold for a small gain. [The patch](unreachable-devices.patch) has all variants.
 
-## Results
+### The limit, and reaching it
+
+Those rules left the last fetcher at 1.95. A site of 12 has six direct machines and up to six indirect fetchers, each of which needs one copy from the direct ones. A site without the sharer also exports about
+two thirds of a copy through its direct importers. So the limit is 6.67 / 6 = **1.11** where all six fetch, before the fixed costs of about 0.12 that a flat crowd has too. It needs every direct uplink, the idle ones included, and no piece between two direct machines.
+
+Simulated at the scale of real runs, means of seeds 1 to 8. The flat crowd has 1.10 / 1.13.
+
+| Change, each added to those above | Median / last | What the trace had shown |
+|---|---|---|
+| None | 1.33 / 1.53 | Three relays sent 0.6 copies each, while three direct fetchers sent 1.7 |
+| A relay takes every stripe from indirect neighbours | 1.25 / 1.37 | The direct fetchers then fell behind at 75% of their link: their claims waited behind their own uploads |
+| The least upload window shrinks with the uplink's queue | 1.21 / 1.26 | |
+| Direct neighbours are always deferred, instead of only while they lead | 1.17 / 1.25 | One rule fewer |
+| A supplier is never behind | 1.18 / 1.25 | Only real daemons showed this: two of six suppliers had stopped uploading, as a machine on Wi-Fi does. They went from 1.68 to 1.37, on saturated cores |
+| Beside the sharer, suppliers leave the imports to indirect devices | 1.15 / 1.22 | |
+
+These gained nothing beyond the noise of 0.02: a higher chance of first copies for indirect importers, an importer's backlog as part of its relay cost, a relay that takes pieces for one or two receivers, deferring relays,
+larger download windows and more credit. Comparing a fetcher's pace only with neighbours of its own kind gave 1.32. Deferring beside a single indirect neighbour cost `firewalls-few` 0.04, hence the quarter.
+
+**The smaller window looked like a general gain, and is none.** For all devices, the simulator went from 1.35 to 1.23 for the studio of `homes`, from 1.58 to 1.43 in `homes-slow`, and stayed the same in `flat-sites` and `switches`. Real daemons disagreed.
+Release builds without LTO on an idle host of 32 cores, alternating, with 41 to 88% of each case's cores in use. Cells have the last fetcher of seeds 1001 to 1003.
+
+| Case | Before (`62d897cf`) | These rules, with the smaller window on all devices |
+|---|---|---|
+| `firewalls` | 1.35, 1.53, 1.29 | **1.14, 1.23, 1.17** |
+| `flat-sites` | 1.18, 1.15, 1.16 | 1.19, 1.21, 1.17 |
+| `switches` | 1.31, 1.36, 1.26 | 1.44, 1.61, 1.36 |
+| The studio's fetchers beside 32 homes | 1.30, 1.29, 1.29 | 1.32, 1.29, 1.32 |
+| The sharer behind NAT | 1.29, 1.32, 1.32 | 1.30, 1.33, 1.35 |
+
+So only suppliers and the indirect devices that feed them have it, and a group without indirect devices runs as before.
+
+## Earlier results
 
 Release builds without LTO on 6 cores of a heavily loaded host, one run for each cell. The seeds differ, so small differences mean nothing.
 
@@ -85,11 +117,11 @@ of SIGHUP as the shell that had started the tool exited. No other check failed. 
 
 ## What remains
 
-- **The last fetcher of `firewalls` misses 1.25.** A site with four reachable fetchers and six others needs its idle reachable machines, but a relay takes one stripe, and its uplink was half idle.
-  Relays that take several stripes, or that are fed by indirect fetchers, are the next step. The coordinator also introduces indirect fetchers to each other.
+- A site with more indirect fetchers than direct machines is limited to their ratio. Direct machines of other sites could help, and do not.
+- The coordinator introduces indirect fetchers to each other, since those behind one NAT do reach each other.
 - The duplicates of a sharer that is alone in its site keep the first row at the limit of 1.30.
 - A gateway that goes silent still costs one probe timeout, 4 to 8 s. If neither the gateway nor the peer is a gossip neighbour, that is the link's 20 s.
 - A removed device is not forwarded, so its rescue needs a direct path or a gateway as its receiver.
 - A gateway that may not dial into the studio would need the studio's machines to register too.
 - A forwarded link moves to a direct route only when it closes or the source address changes.
-- Nothing has run with hundreds of laptops on one gateway. The web page does not show the access, and the connectivity messages have no test vectors.
+- Nothing has run with hundreds of laptops on one gateway.

@@ -235,10 +235,10 @@ def build_home_sharer(scale: StudioScale, rng: Random, is_firewalled: bool = Tru
     return studio
 
 
-def build_firewalls(scale: StudioScale, rng: Random) -> Studio:
-    """The half of each site without the sharer accepts no inbound connection."""
-    studio = build_sites(scale, rng)
-    studio.firewalled_nodes = [node for node in range(36) if node % 2 != studio.shares[0].sharer % 2]
+def build_firewalls(scale: StudioScale, rng: Random, interval: int = 2, node_count: int = 12) -> Studio:
+    """One in `interval` machines, but not the sharer, accepts no inbound connection."""
+    studio = build_sites(scale, rng, node_count, node_count * 5 // 2)
+    studio.firewalled_nodes = [*range((studio.shares[0].sharer + 1) % interval, studio.node_count, interval)]
     return studio
 
 
@@ -389,6 +389,8 @@ CASES: dict[str, Case] = {
     **{f"sharer-{kind}": Case(partial(build_sharer_outage, kind=kind)) for kind in ("sleep", "freeze", "restart")},
     "sharer-restart-sealing": Case(build_restart_during_sealing),
     "firewalls": Case(build_firewalls),
+    "firewalls-few": Case(partial(build_firewalls, interval=6)),
+    "firewalls-large": Case(partial(build_firewalls, node_count=36)),
     "late": Case(build_late),
     "sleepers": Case(build_sleepers),
     "frozen": Case(build_frozen_members),

@@ -70,3 +70,18 @@ fn members_of_a_shared_medium_upload_little() {
     let upload_count: u32 = (11..14).map(|node| report.fetches[&node].uploaded_count).sum();
     assert!(2 * upload_count < report.piece_count, "upload_count={upload_count}");
 }
+
+#[test]
+fn relays_supply_several_stripes_to_devices_behind_firewalls() {
+    let sites = vec![Site { node_links: vec![create_link(6.0); 12], ..Site::default() }];
+    let (relays, firewalled_nodes) = (3..6, (6..12).collect());
+    let arrivals_s = (1..12).filter(|node| !relays.contains(node)).map(|node| (node, 0.0)).collect();
+    let shares = vec![Share { size_bytes: 16_000_000, arrivals_s, ..Share::default() }];
+    let plan = Plan { seed: 1, timeout_s: 400.0, sites, shares, firewalled_nodes, ..Plan::default() };
+    let report = simulate_plan(&plan).unwrap().shares.remove(0);
+    assert!(report.fetches.values().all(|fetch| fetch.completion_s.is_some()));
+    let uploads = report.piece_counts.iter().filter(|(from, to, _)| relays.contains(from) && *to >= 6);
+    let copy_count = f64::from(uploads.map(|(_, _, count)| count).sum::<u32>()) / f64::from(report.piece_count);
+    // Three stripes for six devices are 2.25 copies.
+    assert!(copy_count > 2.25, "copy_count={copy_count}");
+}

@@ -249,7 +249,7 @@ impl Discovery {
             _ if exchange.layout.piece_count() == 1 => 0,
             _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
             _ if exchange.delta_mode == DeltaMode::LackingBase => MIN_IMPORT_WEIGHT,
-            _ if !exchange.can_import(context) => MIN_IMPORT_WEIGHT,
+            _ if !exchange.should_import(context) => MIN_IMPORT_WEIGHT,
             Profile { is_behind: true, .. } => MIN_IMPORT_WEIGHT,
             _ => MAX_IMPORT_WEIGHT,
         }

@@ -39,6 +39,8 @@ impl InterestPolicy {
             _ if peer.is_in_other_zone && !peer.is_probed() && !self.ignores_zones => {
                 self.zone_stripes.union(peer.backlog_stripes)
             }
+            // One stripe does not fill a relay's uplink in a small site, and such a neighbour has uploads to spare.
+            (true, true) if peer.is_indirect => Stripes::ALL,
             (true, true) => self.mesh_stripes,
             (true, false) => self.import_stripes,
         };

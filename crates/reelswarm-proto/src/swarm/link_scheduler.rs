@@ -19,6 +19,9 @@ use super::window::{Route, Window};
 const MIN_REPLICA_WEIGHTS: [f64; 2] = [0.25, 0.0625];
 /// The weight of other uploads, except repairs, beside a file that relays also upload.
 const UNRELAYED_WEIGHT: f64 = 4.0;
+/// The part of its minimum window that an oversubscribed flow keeps while the queue is long. For all flows, that costs a
+/// crowd behind switches a tenth (`journal/unreachable-devices.md`).
+const OVERSUBSCRIBED_WINDOW_FRACTION: f64 = 0.3;
 /// A first replica that the link carries in this time counts as small beside any file.
 const SHORT_REPLICA_SECONDS: f64 = 10.0;
 /// A file counts toward the size of its class for this long after it had a piece in flight, which outlasts a pause.
@@ -61,6 +64,8 @@ struct Flow {
     class_size: f64,
     /// Relays make up for what this device does not upload.
     is_relayed: bool,
+    /// Its receivers are always ready, so its whole window would be queued at this link and delay this device's claims.
+    is_oversubscribed: bool,
     rate: RateMeter,
     delay: MovingAverage,
 }
@@ -119,6 +124,7 @@ impl LinkScheduler {
                 activity_end_time,
                 class_size: 1.0,
                 is_relayed,
+                is_oversubscribed: false,
                 rate,
                 delay,
             },
@@ -148,6 +154,10 @@ impl LinkScheduler {
 
     pub fn set_relayed(&mut self, swarm_id: SwarmId, is_relayed: bool) {
         self.get_flow(swarm_id).is_relayed = is_relayed;
+    }
+
+    pub fn set_oversubscribed(&mut self, swarm_id: SwarmId, is_oversubscribed: bool) {
+        self.get_flow(swarm_id).is_oversubscribed = is_oversubscribed;
     }
 
     pub fn set_demand(&mut self, swarm_id: SwarmId, demand: Demand) {
@@ -268,7 +278,8 @@ impl LinkScheduler {
         let max_delay_seconds = self.compute_max_delay_seconds(piece_bytes, now);
         let headrooms = [self.queue_delay.value(), self.peak_delay_seconds]
             .map(|delay_seconds| if self.is_duplex { (1.0 - delay_seconds / max_delay_seconds).max(0.0) } else { 1.0 });
-        let window_bytes = self.get_window(route).compute_size_bytes(piece_bytes, headrooms, now);
+        let min_fraction = if flow.is_oversubscribed { OVERSUBSCRIBED_WINDOW_FRACTION } else { 1.0 };
+        let window_bytes = self.get_window(route).compute_size_bytes(piece_bytes, headrooms, min_fraction, now);
         let (mut free_bytes, mut total_weight) = (window_bytes, 1.0);
         for other in others() {
             free_bytes -= other.loads[route as usize];

@@ -116,10 +116,10 @@ impl Exchange {
             neighbour_gain,
             (now - start_time).as_secs_f64(),
         );
-        self.profile.is_behind = self.pace.is_behind;
+        self.profile.is_behind = self.pace.is_behind && !self.supplies_indirect_peers(context);
         let is_disk_limited = self.bottleneck.get_bottleneck() == Bottleneck::Disk;
         self.profile.spares_uplink =
-            self.uplink_trial.update_state(self.pace.is_behind, is_disk_limited, self.pace.rate, now);
+            self.uplink_trial.update_state(self.profile.is_behind, is_disk_limited, self.pace.rate, now);
         self.update_supply(now);
         self.update_backlogs();
     }

@@ -33,6 +33,8 @@ pub struct Peer {
     pub id: DeviceId,
     pub piece_bytes: f64,
     pub is_same_site: bool,
+    /// Whether it accepts no connection.
+    pub is_indirect: bool,
     /// Whether its `Open` has arrived.
     pub is_open: bool,
     pub is_source: bool,
@@ -110,6 +112,7 @@ impl Peer {
             id,
             piece_bytes: layout.piece_bytes() as f64,
             is_same_site,
+            is_indirect: false,
             is_open: false,
             is_source: false,
             is_relay: false,

@@ -67,7 +67,7 @@ impl Exchange {
         if !self.peers.iter().any(|peer| peer.is_deferred && !peer.is_relay) {
             self.peers.iter_mut().for_each(|peer| peer.is_deferred = false);
         }
-        self.defer_direct_peers(context);
+        self.prefer_indirect_peers(context);
         self.limit_exports((MAX_SITE_LAG_SECONDS * download_rate / piece_bytes) as u32);
         self.are_zone_stripes_behind = self.zone_stripes != Stripes::NONE
             && self.stored_pieces.count_pieces(self.zone_stripes) * (STRIPE_COUNT as u32)

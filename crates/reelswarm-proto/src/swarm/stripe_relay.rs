@@ -1,4 +1,5 @@
 //! An idle device's part in a crowd: it receives one stripe of a file, and sends each piece to several fetchers of its site.
+//! From a neighbour that accepts no connection, it takes every stripe.
 //!
 //! A relay needs no key and stores nothing. It gets each piece from a fetcher and imports none, so no piece depends on it,
 //! and a slow, dead or lying relay costs only the claims that are in flight.

@@ -133,8 +133,9 @@ impl Window {
     }
 
     /// `headrooms` fall from 1 to 0 with the queue of this device's link: its current length, and its recent peak. The
-    /// term for growth uses the peak, or each empty queue would release several round trips of pieces at once.
-    pub fn compute_size_bytes(&self, piece_bytes: f64, headrooms: [f64; 2], now: Duration) -> f64 {
+    /// term for growth uses the peak, or each empty queue would release several round trips of pieces at once. A long
+    /// queue shrinks the minimum to `min_fraction` of itself.
+    pub fn compute_size_bytes(&self, piece_bytes: f64, headrooms: [f64; 2], min_fraction: f64, now: Duration) -> f64 {
         let min_bytes = self.compute_min_bytes(piece_bytes, now);
         let queue_bytes = match self.route {
             Route::Mesh => {
@@ -142,7 +143,7 @@ impl Window {
             }
             Route::Import => headrooms[0] * min_bytes + headrooms[1] * ROUND_TRIP_GAIN * self.propagation.get_rate(now),
         };
-        min_bytes.max(self.transit.get_rate(now) + queue_bytes)
+        (min_bytes * (min_fraction + (1.0 - min_fraction) * headrooms[0])).max(self.transit.get_rate(now) + queue_bytes)
     }
 }
 
