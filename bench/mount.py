@@ -26,6 +26,12 @@ from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
 from bench.usage import read_cpu_s, read_process_usage
 
 SMALL_FILE_BYTES = 20_000_000
+# The first lists the directory of each sharer, which has one entry for each file. The others also enter those entries.
+FIND_OPTIONS = {
+    "list_s": ["-mindepth", "3", "-maxdepth", "3"],
+    "walk_s": ["-type", "f"],
+    "second_walk_s": ["-type", "f"],
+}
 
 
 class Mount(NamedTuple):
@@ -119,14 +125,14 @@ def measure_listing(arguments: argparse.Namespace, testbed: Testbed) -> Result:
     shutil.copytree(arguments.index_dir / "current", cluster.get_data_directory(host))
     cluster.start_daemon(host)
     wait_until(lambda: not cluster.run_command(host, "status").returncode, arguments.timeout_s, "the daemon's API")
-    trials: dict[str, list[float]] = {"start_s": [], "find_s": [], "second_find_s": []}
+    trials: dict[str, list[float]] = {label: [] for label in ["start_s", *FIND_OPTIONS]}
     mismatch_count = 0
     for _ in range(arguments.trial_count):
         with start_mount(cluster, host, "--offline") as mount:
             trials["start_s"].append(mount.start_s)
-            for label in ("find_s", "second_find_s"):
+            for label, options in FIND_OPTIONS.items():
                 start = time.monotonic()
-                sizes = subprocess.check_output(["find", mount.path, "-type", "f", "-printf", "%s\n"])
+                sizes = subprocess.check_output(["find", mount.path, *options, "-printf", "%s\n"])
                 trials[label].append(time.monotonic() - start)
                 mismatch_count += len(sizes.split()) != mount.file_count
             peak_rss_mb = read_process_usage(mount.pid).peak_rss_mb
