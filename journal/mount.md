@@ -59,6 +59,24 @@ eight times the weight of a large cut. The cost is that a timeline has no preced
 A profile of the first step had a quarter of all samples in waking threads, and 4% in AES. The duplicates showed as 133 MB on the link during one second read. A read at
 the front of a run had seen its block as absent, and then the download as already past it, so it started another. Requests that the kernel had reordered did the same.
 
+On an idle machine the same code fills a gigabit link. [Performance](../docs/performance-versions.md#the-mount) has those figures, with two misses:
+
+- **A first walk of 50,000 files takes 7 s.** Directories need no `opendir`, listings carry their attributes, and the session's thread answers them itself. That leaves two requests for each file's
+  directory, the listing and its end: 101,206 in all, at about 60 µs each. They are mostly wakeups. On the busy machine, an earlier walk took 45 s, and one with `find` and the mount on one core 5.8 s.
+  Only the flat layout would avoid them, and paths cannot change after a release.
+- **At a round trip of 100 ms, a read of 250 MB gets 0.76 to 0.80 of the link,** which is 5 to 7 s lost. The first requests of a run follow each other, so each costs a round trip, but that explains
+  only about 2 s. The rest has not been traced, and no `fetch` ran on that link for comparison.
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| The three scenarios of `tests/scenarios/mount`, five runs each, at a load average of 100 to 230 | All passed |
+| An ordinary user through `fusermount3` 3.14, once | Mounts, reads, replaces a killed mount and unmounts. Root gets `EACCES` |
+| 32 threads with random ranges and frames, without a disk cache, and `mmap`, once | No wrong byte. Peak RSS was 98 MB |
+
+The author of the mount also wrote the fault test's `mounts` scenario.
+
 ## What remains
 
 - macOS has never run. macFUSE accepts no invalidations, so there the mount uses direct I/O, and its entries expire after a second. There is no NFS backend for macOS before 27.
