@@ -74,8 +74,9 @@ On an idle machine the same code fills a gigabit link. [Performance](../docs/per
 | The three scenarios of `tests/scenarios/mount`, five runs each, at a load average of 100 to 230 | All passed |
 | An ordinary user through `fusermount3` 3.14, once | Mounts, reads, replaces a killed mount and unmounts. Root gets `EACCES` |
 | 32 threads with random ranges and frames, without a disk cache, and `mmap`, once | No wrong byte. Peak RSS was 98 MB |
+| Fault test, `mounts`, seeds 1 and 2, debug builds, 8 daemons for 150 s each | 78 faults, 12 killed mounts, 2,419 complete reads under load, and 40 descriptors that a retraction ended: no violation |
 
-The author of the mount also wrote the fault test's `mounts` scenario.
+Seed 1 ran before the two later steps of the first table. The author of the mount also wrote these checks.
 
 ## What remains
 

@@ -37,3 +37,7 @@ class MountTests(CheckerTestCase):
         self.assert_failed_checks()
         self.add_read(None, Phase.VERIFY, was_open=True)
         self.assert_failed_checks("mounted_paths")
+
+    def test_run_without_reads_is_no_evidence(self) -> None:
+        self.history.events[0].details["scenario"] = "mounts"
+        self.assert_failed_checks("mount_coverage")
