@@ -39,6 +39,7 @@ Its two daemons could not be a quorum of 2,000 devices, and stayed `isolated`. T
 
 - The start is now mostly the evaluation of each idle pin, and cache misses in the log. Every pin also keeps a `Plan`, which the balancer samples.
 - `at-risk` takes 0.5 s, and the RSS was above 210 MB after nine such calls. Removing a storage device still evaluates all files that it held.
-- A watch's share writes 0.17 MB with 50,000 items, and 0.14 MB with 1,000, so most of it is not the state.
+- A watch's share writes 0.17 MB with 50,000 items, and 0.14 MB with 1,000, so most of it is not the state. A later run without LTO had 0.185 MB.
+  In a trace of 15 s of a debug build that shared a tree, the database took 4.9 MB, the state 0.13 MB and the sockets 0.4 MB. The target of 0.1 MB therefore needs fewer transactions for each share, which was not attempted.
 - The published table of the reference index is not replaced. Five trials at `ebb96e59`, beside other benchmarks, were slower and larger: 1.2 s to restart after a kill, 8.1 s from an empty database, and 148 MB after a rejoin. `8964bde` was not run beside them, except that both have 85 MB of heap after a start.
 - 2,000 daemons have not run.
