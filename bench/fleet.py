@@ -1,4 +1,4 @@
-"""Times `devices`, `delivery`, a crowd with and without `delivery --wait`, and idle traffic. Prints one JSON line."""
+"""Times `devices`, `delivery`, a crowd with and without `delivery --wait`, a project's shares and idle traffic."""
 
 import argparse
 import math
@@ -10,8 +10,9 @@ from random import Random
 from typing import Any
 
 from bench.api import request_json
-from bench.concurrency import map_concurrently
+from bench.concurrency import map_concurrently, wait_until
 from bench.dataset import count_mismatches, generate_source
+from bench.heal import has_equal_digests
 from bench.idle import measure_cost
 from bench.network import Host
 from bench.report import Result, summarize_values
@@ -20,6 +21,8 @@ from bench.testbed import Testbed, create_parser, run_benchmark
 
 REPETITION_COUNT = 3
 OUTPUT_POLL_INTERVAL_S = 0.1
+PROJECT_DEVICE_COUNT = 10
+SAVED_FILE_BYTES = 1_000_000
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -50,8 +53,25 @@ class Trial:
         result["sent_crowd"], file_id = self._run_crowd("sent.mov", "--to", recipients)
         result["idle_after"] = self._measure_idle()
         with self._testbed.network.raise_rate_limits():
+            result |= self._time_project_shares()
             result |= self._time_queries(file_id)
         return result | ({"error": "; ".join(self._errors)} if self._errors else {})
+
+    def _time_project_shares(self) -> Result:
+        """Alternates between shares in a small project and shares for everyone, and times each until `saved`."""
+        members = [f"member{host.index}" for host in [self._sharer, *self._fetchers][:PROJECT_DEVICE_COUNT]]
+        self._cluster.run_json(self._admin, "project", "create", "small")
+        self._cluster.run_json(self._admin, "project", "add", "small", *members)
+        wait_until(lambda: has_equal_digests(self._cluster), self._arguments.timeout_s, "equal index digests", 1)
+        audiences = {"project": ["--project", "small"], "everyone": ["--everyone"]}
+        result: Result = {f"{name}_saved_s": [] for name in audiences}
+        for index in range(2 * REPETITION_COUNT):
+            for name, options in audiences.items():
+                source = generate_source(self._testbed.source_directory / f"{name}{index}.mov", SAVED_FILE_BYTES)
+                start = time.monotonic()
+                self._cluster.run_json(self._sharer, "share", source.path, *options)
+                result[f"{name}_saved_s"].append(time.monotonic() - start)
+        return result
 
     def _time_queries(self, file_id: str) -> Result:
         hosts, verified = self._cluster.hosts, Counter(verified=len(self._fetchers))
