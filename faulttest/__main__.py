@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from faulttest import enrollment, gateways, relays, seals, settings
+from faulttest import enrollment, gateways, relays, seals, settings, storage_growth
 from faulttest.checker.report import report_history
 from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
@@ -59,6 +59,10 @@ SCENARIOS = {
     "versions": Scenario(VersionDriver, settings.select_profile_without_quota, 12),
     # Five have a fault of their mount in each round.
     "mounts": Scenario(MountDriver, settings.select_profile_without_quota, 8),
+    # Three are storage devices, and two receive a sent file.
+    "storage": Scenario(
+        storage_growth.StorageGrowthDriver, storage_growth.select_profile, 9, storage_growth.SITE_COUNT
+    ),
     # Two are gateways, and six are laptops.
     "gateways": Scenario(gateways.GatewayDriver, gateways.select_profile, 12, 3),
     # Two are storage devices, and eight others each run one case of a damaged staging.

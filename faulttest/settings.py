@@ -15,6 +15,8 @@ LOWERED_QUOTA_BYTES = 1_000_000
 LARGE_IMAGE_BYTES = 3 << 30
 # A fetch or share leaves this part of a volume below 13 GB to the entry database and the copies' metadata.
 FLOOR_FRACTION = 0.02
+# A new storage device has to reach this part of an equal share. Moves begin only at a difference of several files.
+MIN_BALANCE_RATIO = 0.75
 # With the initial address, one more than a device publishes.
 SPARE_ADDRESS_COUNT = 4
 

@@ -7,7 +7,7 @@ from typing import Any
 
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ExitCode, Phase
-from faulttest.settings import FLOOR_FRACTION
+from faulttest.settings import FLOOR_FRACTION, MIN_BALANCE_RATIO
 
 QUOTA_MESSAGE = "exceeds the quota"
 MIN_FREE_FRACTION = FLOOR_FRACTION / 4
@@ -91,3 +91,10 @@ def count_space_events(model: Model) -> dict[str, Any]:
         "evicted_bytes": sum(details["evicted_bytes"] for details in requests),
         "shortages": Counter(event.details["purpose"] for event in model.events["space_shortage"]),
     }
+
+
+def check_balance(model: Model) -> Iterator[Violation]:
+    for event in model.events["balance"]:
+        pinned_bytes = event.details["pinned_bytes"]
+        if pinned_bytes[str(event.node)] < MIN_BALANCE_RATIO * sum(pinned_bytes.values()) / len(pinned_bytes):
+            yield Violation(event, f"the new storage device lacks its share; pinned bytes by node: {pinned_bytes}")
