@@ -33,6 +33,8 @@ pub(super) struct Contact {
     pub is_holder: bool,
     /// The device has sent a receipt for a pin during this collection.
     pub has_confirmed_pin: bool,
+    /// It has reported a pin without a receipt, so its log lacks an entry on which the file's key depends.
+    pub lacks_dependencies: bool,
     /// It was available, and then did not begin the takeover. Asking it again would keep the search from timing out.
     pub has_refused_takeover: bool,
     pub is_unreachable: bool,
@@ -69,6 +71,7 @@ impl Contact {
             operation: Operation::Query,
             is_holder: false,
             has_confirmed_pin: false,
+            lacks_dependencies: false,
             has_refused_takeover: false,
             is_unreachable: false,
             status: None,
@@ -214,6 +217,9 @@ impl Contact {
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
         self.has_confirmed_pin |= has_pin_receipt;
         self.is_holder |= has_pin_receipt;
+        if status == HolderStatus::Pinned {
+            self.lacks_dependencies = !has_pin_receipt;
+        }
         if (is_refused && (self.is_replica() || !self.is_queue_full())) || has_pin_receipt {
             self.operation = Operation::Query;
         }

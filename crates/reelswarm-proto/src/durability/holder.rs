@@ -243,7 +243,11 @@ impl Durability {
                 self.copies.allocate_replica(file_id, size_bytes, request.get_space_purpose(), context.now);
             }
             let is_takeover = request.operation == Operation::Takeover;
-            if context.log.has_dependencies(file_id) && self.ensure_verified(file_id, &request, context.now) {
+            // The ciphertext of a pinned file needs its copies even while the log lacks an epoch of its key.
+            let is_repair = request.options.is_background && is_replicated(state);
+            if (is_repair || context.log.has_dependencies(file_id))
+                && self.ensure_verified(file_id, &request, context.now)
+            {
                 self.copies.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
                 if request.options.is_background {
                     let change = match request.options.is_rebalance {

@@ -79,10 +79,16 @@ impl Durability {
         }
         // A restored database can lack the only copy of the `Rekey` under which the file key is wrapped.
         let has_key_epochs = context.log.has_dependencies(file_id);
-        // An absent holder may return, and cannot have evicted a pin. It has pinned only with those epochs.
-        let is_source = |(device_id, holding): (DeviceId, Holding)| {
-            device_id != self.device_id
-                && (holding.is_pinned || (has_key_epochs && !self.detector.is_absent(device_id)))
+        // An absent holder may return, and cannot have evicted a pin. It may have those epochs, unless it has answered
+        // without a receipt.
+        let may_have_epochs = |device_id| {
+            let contact = collection.and_then(|collection| collection.contacts.get(&device_id));
+            !self.has_share_failed(file_id) && !contact.is_some_and(|contact| contact.lacks_dependencies)
+        };
+        let is_source = |(device_id, holding): (DeviceId, Holding)| match has_key_epochs {
+            _ if device_id == self.device_id => false,
+            true => holding.is_pinned || !self.detector.is_absent(device_id),
+            false => holding.is_pinned && may_have_epochs(device_id),
         };
         let has_complete_copy = self.copies.get_copy(file_id).is_some_and(|copy| copy.has_every_piece());
         let has_source = (has_key_epochs && (has_complete_copy || has_complete_replica))
@@ -104,18 +110,22 @@ impl Durability {
                     if context.now < deadline {
                         self.timers.schedule_timer(file_id, deadline);
                     } else {
-                        self.fail_lost_share(file_id, if has_key_epochs { "only complete copy" } else { "key" });
+                        let lost_part = if has_key_epochs { "only complete copy" } else { "key" };
+                        self.fail_lost_share(file_id, lost_part, context);
                     }
                 }
             }
         }
     }
 
-    /// Fails a pending share that cannot be saved without `lost_part`. The remaining pieces become cache.
-    fn fail_lost_share(&mut self, file_id: FileId, lost_part: &str) {
+    /// Fails a pending share that cannot be saved without `lost_part`. The remaining pieces become cache, unless other
+    /// holders count on this pin.
+    fn fail_lost_share(&mut self, file_id: FileId, lost_part: &str, context: Context) {
         let reason = format!("its {lost_part} was lost before it was saved; retract it and share the file again");
-        self.copies.unseed_file(file_id);
-        self.copies.end_pin(file_id);
+        if context.list_other_pinners(file_id).is_empty() {
+            self.copies.unseed_file(file_id);
+            self.copies.end_pin(file_id);
+        }
         self.set_share_record(file_id, ShareRecord::Failed { reason });
         self.outputs.push(Output::PublishLoss(file_id));
     }

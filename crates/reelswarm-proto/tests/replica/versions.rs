@@ -68,9 +68,9 @@ fn successor_of_the_latest_version_also_replaces_a_lost_one_whose_copy_returns()
     assert_eq!(cluster.get_replica(1).select_latest_version(first_id), Ok(third_id));
 }
 
-#[test]
-fn share_whose_rekey_is_lost_fails_until_the_rekey_returns() {
-    let mut cluster = Cluster::new("abcd", 3);
+/// Node 0 shares a second version, and loses the `Rekey` of its key before any other node has it. Returns both versions
+/// and the encodings of the lost entries.
+fn share_version_without_rekey(cluster: &mut Cluster) -> ([FileId; 2], Vec<Vec<u8>>) {
     let (first_id, _) = cluster.save_file(0);
     // It has joined first, so every earlier epoch of the others is wrapped for it.
     cluster.stop_node(1);
@@ -78,7 +78,7 @@ fn share_whose_rekey_is_lost_fails_until_the_rekey_returns() {
     cluster.remove_device(1);
     cluster.wait_until(|cluster| cluster.nodes[0].disk.entries.values().any(|entry| entry.kind() == EntryKind::Rekey));
     cluster.advance_clock(Duration::from_secs(1));
-    let second_id = share_version(&mut cluster, 0, first_id);
+    let second_id = share_version(cluster, 0, first_id);
     cluster.advance_clock(Duration::from_secs(1));
     cluster.stop_node(0);
     let rekeys =
@@ -87,13 +87,39 @@ fn share_whose_rekey_is_lost_fails_until_the_rekey_returns() {
     cluster.start_node(0);
     cluster.wait_until_converged();
     assert!(cluster.get_replica(0).log().has_unresolved_epochs(second_id));
+    ([first_id, second_id], rekeys.iter().map(|(_, entry)| entry.as_bytes().to_vec()).collect())
+}
 
+#[test]
+fn rescued_pin_of_a_share_whose_rekey_is_lost_is_repaired_and_the_share_fails() {
+    let mut cluster = Cluster::new("abcd", 3);
+    let ([_, file_id], rekeys) = share_version_without_rekey(&mut cluster);
+    cluster.seed_file(2, file_id);
+    cluster.stop_node(0);
+    // Node 3 is no candidate until the request of the sharer has expired.
+    cluster.advance_clock(Duration::from_mins(20));
+    assert_eq!(cluster.list_pinners(file_id), [2, 3]);
+
+    cluster.start_node(0);
+    cluster.advance_clock(2 * TIMEOUT);
+    let status = cluster.get_share_status(0, file_id);
+    assert!(status.state == ShareState::Failed && status.reason.as_ref().unwrap().contains("its key"), "{status:?}");
+
+    cluster.send_event(2, Event::EntriesReceived(rekeys));
+    cluster.advance_clock(TIMEOUT);
+    cluster.wait_until_saved(0, file_id);
+}
+
+#[test]
+fn share_whose_rekey_is_lost_fails_until_the_rekey_returns() {
+    let mut cluster = Cluster::new("abcd", 3);
+    let ([first_id, second_id], rekeys) = share_version_without_rekey(&mut cluster);
     cluster.advance_clock(2 * TIMEOUT);
     let status = cluster.get_share_status(0, second_id);
     assert!(status.state == ShareState::Failed && status.reason.as_ref().unwrap().contains("its key"), "{status:?}");
     assert_eq!(cluster.get_replica(2).select_latest_version(first_id), Ok(first_id));
 
-    cluster.send_event(2, Event::EntriesReceived(rekeys.iter().map(|(_, entry)| entry.as_bytes().to_vec()).collect()));
+    cluster.send_event(2, Event::EntriesReceived(rekeys));
     cluster.advance_clock(TIMEOUT);
     cluster.wait_until_saved(0, second_id);
 }
