@@ -118,7 +118,13 @@ impl Balancer {
         let mut targets = Vec::from_iter(self.peers.iter().filter(|(_, peer)| peer.is_target && peer.is_available));
         targets.retain(|(_, peer)| self.is_constrained || peer.usage.get_utilization() < mean_utilization);
         targets.sort_by(|left, right| left.1.usage.get_utilization().total_cmp(&right.1.usage.get_utilization()));
-        targets.into_iter().map(|(&device_id, _)| device_id).collect()
+        // The mean is uncertain while other devices move pins. A device just below it may have to give the pin away again.
+        let is_safe = |&(index, (_, peer)): &(usize, (_, &Peer))| {
+            index == 0
+                || self.is_constrained
+                || peer.usage.get_utilization() < START_UTILIZATION_RATIO * mean_utilization
+        };
+        targets.into_iter().enumerate().filter(is_safe).map(|(_, (&device_id, _))| device_id).collect()
     }
 
     fn compute_mean_utilization(&self, own_usage: StoreUsage) -> f64 {
