@@ -7,7 +7,7 @@
 //! Invariant: an unconfirmed entry never makes a device current or another entry valid.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, ShareNumber};
 
@@ -59,8 +59,8 @@ pub(crate) struct Membership {
     admissions_by_author: HashMap<DeviceId, Vec<usize>>,
     /// The authorized admissions of each known device, best first. A device has several only if a join was repeated.
     devices: HashMap<DeviceId, Vec<usize>>,
-    /// The keys of `devices`, for iteration.
-    sorted_devices: BTreeSet<DeviceId>,
+    /// The first admission of each of `devices`, and whether it is current, for iteration without lookups.
+    sorted_devices: BTreeMap<DeviceId, (usize, bool)>,
     current_devices: HashSet<DeviceId>,
     /// The current devices that get no keys.
     restricted_devices: HashSet<DeviceId>,
@@ -114,7 +114,6 @@ impl Membership {
             let admission_indexes = self.devices.entry(device_id).or_default();
             let is_new_device = admission_indexes.is_empty();
             admission_indexes.push(index);
-            self.sorted_devices.insert(device_id);
             self.needs_revalidation |= !is_new_device || admission.role == Role::Admin;
             new_devices.extend(is_new_device.then_some(device_id));
             self.admissions[index].is_authorized = true;
@@ -188,7 +187,7 @@ impl Membership {
                 worklist.extend(self.admissions_by_author.get(&self.admissions[index].device_id).into_iter().flatten());
             }
         }
-        for device_id in self.sorted_devices.clone() {
+        for device_id in Vec::from_iter(self.sorted_devices.keys().copied()) {
             self.update_device(device_id);
         }
         true
@@ -320,6 +319,7 @@ impl Membership {
         {
             _ = if is_element { devices.insert(device_id) } else { devices.remove(&device_id) };
         }
+        self.sorted_devices.insert(device_id, (admission_indexes[0], is_current));
         self.devices.insert(device_id, admission_indexes);
         self.updated_devices.push(device_id);
     }
@@ -462,7 +462,7 @@ impl Membership {
 
     /// Iterates over the defining admission of each known device and whether it is current, by device ID.
     pub fn iter_devices(&self) -> impl Iterator<Item = (&Admission, bool)> {
-        self.sorted_devices.iter().map(|id| (&self.admissions[self.devices[id][0]], self.is_current(*id)))
+        self.sorted_devices.values().map(|&(index, is_current)| (&self.admissions[index], is_current))
     }
 
     /// Iterates over the valid and unconfirmed removals that cover `device_id`.

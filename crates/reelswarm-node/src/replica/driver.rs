@@ -17,7 +17,6 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::group_view::GroupView;
 use super::{ReplicaHandle, State};
 use crate::error::ErrorKind;
 use crate::transport::{LinkEvent, Transport};
@@ -108,9 +107,10 @@ impl<C: CopyExecutor> Driver<C> {
         let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
         self.handle.0.has_log_backlog.store(replica.synchronizer().has_backlog(), Ordering::Relaxed);
         let tick_time = clock.convert_deadline(replica.get_next_deadline());
-        if self.handle.get_group_view().version != replica.log().device_version() {
-            let view = GroupView::new(replica.log(), replica.device_id(), &self.handle.0.site);
-            self.handle.replace_group_view(view);
+        let view = self.handle.get_group_view();
+        if view.version != replica.log().device_version() {
+            let changed_ids = replica.take_changed_devices();
+            self.handle.replace_group_view(view.apply_changes(replica.log(), changed_ids));
         }
         drop(state);
         actions.into_iter().for_each(|action| self.execute_action(action));

@@ -15,6 +15,15 @@ use reelswarm_proto::sync::Presence;
 use super::visits::find_visited_site;
 use crate::sites::get_active_rate;
 
+/// A change of one device copies only the devices whose IDs have the same high bits.
+const SHARD_BITS: u32 = 6;
+
+type DeviceShard = BTreeMap<DeviceId, Option<DeviceInfo>>;
+
+fn get_shard_index(device_id: DeviceId) -> usize {
+    usize::from(device_id.as_bytes()[0] >> (u8::BITS - SHARD_BITS))
+}
+
 /// An immutable snapshot of the current devices, with their sites and addresses. Only the visits change.
 pub struct GroupView {
     /// The log's `device_version`.
@@ -23,7 +32,7 @@ pub struct GroupView {
     /// From the configuration. The log lags behind it until the first reconciliation.
     own_site: String,
     sites: Sites,
-    devices: BTreeMap<DeviceId, Option<DeviceInfo>>,
+    shards: Vec<Arc<DeviceShard>>,
     visited_sites: RwLock<BTreeMap<DeviceId, String>>,
     /// The peers whose latest link has passed through a gateway.
     forwarded_ids: RwLock<BTreeSet<DeviceId>>,
@@ -32,14 +41,35 @@ pub struct GroupView {
 
 impl GroupView {
     pub(crate) fn new(log: &Log, own_id: DeviceId, own_site: &str) -> Self {
-        let devices = log.iter_current_device_ids().map(|id| (id, log.get_device_info(id).cloned())).collect();
+        Self::from_shards(log, own_id, own_site, vec![Arc::default(); 1 << SHARD_BITS], log.iter_current_device_ids())
+    }
+
+    /// Returns the next snapshot, in which only `changed_ids` differ.
+    pub(crate) fn apply_changes(&self, log: &Log, changed_ids: impl IntoIterator<Item = DeviceId>) -> Self {
+        Self::from_shards(log, self.own_id, &self.own_site, self.shards.clone(), changed_ids)
+    }
+
+    fn from_shards(
+        log: &Log,
+        own_id: DeviceId,
+        own_site: &str,
+        mut shards: Vec<Arc<DeviceShard>>,
+        changed_ids: impl IntoIterator<Item = DeviceId>,
+    ) -> Self {
+        for device_id in changed_ids {
+            let shard = Arc::make_mut(&mut shards[get_shard_index(device_id)]);
+            match log.is_current(device_id) {
+                true => shard.insert(device_id, log.get_device_info(device_id).cloned()),
+                false => shard.remove(&device_id),
+            };
+        }
         Self {
             version: log.device_version(),
             own_id,
             own_site: own_site.to_owned(),
             sites: log.compute_sites(),
             visited_sites: RwLock::default(),
-            devices,
+            shards,
             forwarded_ids: RwLock::default(),
             roster: OnceLock::new(),
         }
@@ -54,8 +84,13 @@ impl GroupView {
         &self.sites
     }
 
+    /// Iterates by device ID.
+    fn iter_infos(&self) -> impl Iterator<Item = (DeviceId, &DeviceInfo)> {
+        self.shards.iter().flat_map(|shard| shard.iter()).filter_map(|(&id, info)| Some((id, info.as_ref()?)))
+    }
+
     pub(crate) fn iter_peer_infos(&self) -> impl Iterator<Item = (DeviceId, &DeviceInfo)> {
-        self.devices.iter().filter(|(id, _)| **id != self.own_id).filter_map(|(&id, info)| Some((id, info.as_ref()?)))
+        self.iter_infos().filter(|(id, _)| *id != self.own_id)
     }
 
     pub fn own_site(&self) -> &str {
@@ -63,16 +98,15 @@ impl GroupView {
     }
 
     pub fn is_current(&self, device_id: DeviceId) -> bool {
-        self.devices.contains_key(&device_id)
+        self.shards[get_shard_index(device_id)].contains_key(&device_id)
     }
 
     pub fn get_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
-        self.devices.get(&device_id)?.as_ref()
+        self.shards[get_shard_index(device_id)].get(&device_id)?.as_ref()
     }
 
     pub fn get_roster(&self) -> Arc<Roster> {
-        let devices = self.devices.iter().filter_map(|(id, info)| Some((*id, info.as_ref()?)));
-        self.roster.get_or_init(|| Arc::new(Roster::new(devices))).clone()
+        self.roster.get_or_init(|| Arc::new(Roster::new(self.iter_infos()))).clone()
     }
 
     pub fn get_access(&self, device_id: DeviceId) -> InboundAccess {
@@ -118,10 +152,8 @@ impl GroupView {
     /// Returns the devices that have published their site, sorted.
     pub fn list_site_devices(&self) -> BTreeMap<String, Vec<DeviceId>> {
         let mut devices_by_site = BTreeMap::<&str, Vec<DeviceId>>::new();
-        for (&device_id, info) in &self.devices {
-            if let Some(info) = info {
-                devices_by_site.entry(&info.site).or_default().push(device_id);
-            }
+        for (device_id, info) in self.iter_infos() {
+            devices_by_site.entry(&info.site).or_default().push(device_id);
         }
         devices_by_site.into_iter().map(|(site, devices)| (site.to_owned(), devices)).collect()
     }

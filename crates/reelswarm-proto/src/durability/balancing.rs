@@ -1,7 +1,5 @@
 //! Finds the files for the moves that the `Balancer` wants, and adds their new holders. `release` ends the old pins.
 
-use std::ops::Bound;
-
 use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileState;
@@ -42,7 +40,7 @@ impl Durability {
         if !(self.is_balancing_device(context) && context.is_ready()) {
             return;
         }
-        if self.balancer.start_due_poll(self.plans.len(), context.now) {
+        if self.balancer.start_due_poll(self.copies.copy_count(), context.now) {
             let poll = DurabilityMessage::Usage { usage: self.get_store_usage(), needs_answer: true };
             let peers = context.planner.iter_storage_devices().filter(|&device_id| device_id != self.device_id);
             self.outputs.extend(peers.map(|peer| Output::Send(peer, poll.clone())));
@@ -62,12 +60,12 @@ impl Durability {
                 break;
             }
             // With a common start, the two holders of a file would both try to move it.
-            let draw_file = || self.plans.keys().nth(self.rng.random_range(0..self.plans.len().max(1))).copied();
-            let start = Bound::Excluded(self.balancer.cursor.or_else(draw_file)?);
-            let (&file_id, plan) = self.plans.range((start, Bound::Unbounded)).chain(&self.plans).next()?;
+            let copy_count = self.copies.copy_count();
+            let draw_file = || self.copies.iter_file_ids().nth(self.rng.random_range(0..copy_count.max(1)));
+            let file_id = self.copies.find_next_file(self.balancer.cursor.or_else(draw_file)?)?;
             self.balancer.cursor = Some(file_id);
             let copy = self.copies.get_copy(file_id).filter(|copy| copy.get_complete_pin_id().is_some());
-            let is_movable = !plan.has_work()
+            let is_movable = !self.plans.get(&file_id).is_some_and(Plan::has_work)
                 && self.balancer.get_target(file_id).is_none()
                 && !self.should_release_pin(file_id)
                 && context.log.get_file_state(file_id) == FileState::Live;

@@ -200,8 +200,8 @@ pub(crate) struct Durability {
     /// The devices against which each pin is compared, to find out whether a better holder may exist.
     representatives: Vec<(DeviceId, Location)>,
     is_single_machine: bool,
-    /// The log's devices have changed since the last evaluation, so the replica has to rebuild [`Context::planner`].
-    pub has_device_change: bool,
+    /// The log's devices or their presence have changed since the last evaluation.
+    has_device_change: bool,
 
     plans: BTreeMap<FileId, Plan>,
     /// Files that have a collection.
@@ -497,7 +497,7 @@ impl Durability {
             if (&inputs.0, inputs.1) != (&self.representatives, self.is_single_machine) {
                 (self.representatives, self.is_single_machine) = inputs;
                 self.plans.values_mut().for_each(Plan::reset_backoff);
-                self.marked_files.extend(self.plans.keys());
+                self.marked_files.extend(self.plans.keys().copied().chain(self.copies.iter_file_ids()));
             }
         }
     }

@@ -16,6 +16,7 @@ use reelswarm_log::{InboundAccess, Log, MachineId, MemberId};
 
 use super::StoreUsage;
 use super::cost::{LinkRank, TransferCost};
+use crate::sync::SiteId;
 
 /// The pins of a file, where there is room, unless storage devices of two members have it. The death of a laptop is
 /// noticed only after days, and it may be asleep when the other holder dies.
@@ -29,7 +30,7 @@ pub(super) struct Location {
     machine_id: Option<MachineId>,
     member_id: Option<MemberId>,
     /// `None` until the device has published its `DeviceInfo`.
-    site_index: Option<usize>,
+    site_id: Option<SiteId>,
     is_storage: bool,
     accepts_connections: bool,
     /// Its release adds no second site to storage devices that are all in one.
@@ -133,7 +134,7 @@ pub(super) struct Placement<'a> {
     pub candidates: &'a [Candidate],
 }
 
-/// An immutable view of the current devices. Every method is a pure function.
+/// A view of the current devices. Every query is a pure function.
 #[derive(Default)]
 pub(crate) struct PlacementPlanner {
     /// Sorted by device.
@@ -154,31 +155,40 @@ pub(super) fn count_predecessors(file_id: FileId, device_id: DeviceId, other_ids
 }
 
 impl PlacementPlanner {
-    pub fn new(log: &Log) -> Self {
-        let mut site_indices = BTreeMap::new();
-        let locate_device = |device_id| {
-            let (info, site_count) = (log.get_device_info(device_id), site_indices.len());
-            let location = Location {
-                machine_id: log.get_machine_id(device_id),
-                member_id: log.get_member_id(device_id),
-                site_index: info.map(|info| *site_indices.entry(info.site.as_str()).or_insert(site_count)),
-                is_outdated: log.get_machine_id(device_id).is_some()
-                    && log.get_release_level(device_id) < SITE_PIN_RELEASE_LEVEL,
-                is_storage: info.is_some_and(|info| info.is_storage),
-                accepts_connections: info
-                    .is_some_and(|info| !info.addresses.is_empty() && info.access != InboundAccess::Indirect),
-            };
-            (device_id, location)
-        };
-        Self::from_locations(log.iter_current_device_ids().map(locate_device).collect())
+    /// Reads the devices `device_ids` from the log again, and forgets those that are not current.
+    pub fn update_devices(&mut self, log: &Log, device_ids: impl IntoIterator<Item = DeviceId>) {
+        for device_id in device_ids {
+            let location = log.is_current(device_id).then(|| Self::locate_device(log, device_id));
+            match (self.locations.binary_search_by_key(&device_id, |&(other_id, _)| other_id), location) {
+                (Ok(index), Some(location)) => self.locations[index].1 = location,
+                (Ok(index), None) => _ = self.locations.remove(index),
+                (Err(index), Some(location)) => self.locations.insert(index, (device_id, location)),
+                (Err(_), None) => {}
+            }
+        }
+        self.summarize_locations();
     }
 
-    fn from_locations(mut locations: Vec<(DeviceId, Location)>) -> Self {
-        locations.sort_by_key(|&(device_id, _)| device_id);
-        let machine_ids: Vec<_> = locations.iter().filter_map(|(_, location)| location.machine_id).collect();
-        let is_single_machine = machine_ids.len() > 1 && machine_ids.iter().all(|id| *id == machine_ids[0]);
-        let site_indices = BTreeSet::from_iter(locations.iter().filter_map(|(_, location)| location.site_index));
-        Self { has_several_sites: site_indices.len() > 1, locations, is_single_machine }
+    fn locate_device(log: &Log, device_id: DeviceId) -> Location {
+        let (info, machine_id) = (log.get_device_info(device_id), log.get_machine_id(device_id));
+        Location {
+            machine_id,
+            member_id: log.get_member_id(device_id),
+            site_id: info.map(|info| SiteId::from_name(&info.site)),
+            is_outdated: machine_id.is_some() && log.get_release_level(device_id) < SITE_PIN_RELEASE_LEVEL,
+            is_storage: info.is_some_and(|info| info.is_storage),
+            accepts_connections: info
+                .is_some_and(|info| !info.addresses.is_empty() && info.access != InboundAccess::Indirect),
+        }
+    }
+
+    fn summarize_locations(&mut self) {
+        let mut machine_ids = self.locations.iter().filter_map(|(_, location)| location.machine_id).peekable();
+        let first_id = machine_ids.next();
+        self.is_single_machine = machine_ids.peek().is_some() && machine_ids.all(|id| Some(id) == first_id);
+        let mut site_ids = self.locations.iter().filter_map(|(_, location)| location.site_id);
+        let first_id = site_ids.next();
+        self.has_several_sites = site_ids.any(|id| Some(id) != first_id);
     }
 
     /// Whether the whole group runs on one machine. Each device then counts as a machine.
@@ -213,7 +223,7 @@ impl PlacementPlanner {
     }
 
     pub(super) fn has_same_site(&self, first_id: DeviceId, second_id: DeviceId) -> bool {
-        self.get_location(first_id).site_index == self.get_location(second_id).site_index
+        self.get_location(first_id).site_id == self.get_location(second_id).site_id
     }
 
     /// Whether the group has several sites, and the loss of one would take every one of `holders`.
@@ -336,7 +346,7 @@ impl PlacementPlanner {
             adds_machine: true,
             adds_second_member: true,
             is_storage: location.is_storage,
-            adds_site: location.site_index.is_some(),
+            adds_site: location.site_id.is_some(),
         };
         let mut first_member_id = None;
         for other in other_ids.iter().map(|&other_id| self.get_location(other_id)) {
@@ -344,7 +354,7 @@ impl PlacementPlanner {
                 self.is_single_machine || location.machine_id.is_none() || other.machine_id != location.machine_id;
             rank.adds_second_member &= other.member_id != location.member_id
                 && other.member_id == *first_member_id.get_or_insert(other.member_id);
-            rank.adds_site &= other.site_index != location.site_index;
+            rank.adds_site &= other.site_id != location.site_id;
         }
         rank
     }
@@ -359,9 +369,9 @@ impl PlacementPlanner {
     /// of up to three members in each site. It spares each idle file a pass over the whole group.
     pub(super) fn list_representatives(&self, is_eligible: impl Fn(DeviceId) -> bool) -> Vec<(DeviceId, Location)> {
         let mut members_by_site = BTreeMap::<_, BTreeSet<_>>::new();
-        let eligible = self.locations.iter().filter(|(id, location)| location.site_index.is_some() && is_eligible(*id));
+        let eligible = self.locations.iter().filter(|(id, location)| location.site_id.is_some() && is_eligible(*id));
         let representatives = eligible.filter(|(_, location)| {
-            let member_ids = members_by_site.entry(location.site_index).or_default();
+            let member_ids = members_by_site.entry(location.site_id).or_default();
             location.is_storage || (member_ids.len() < 3 && member_ids.insert(location.member_id))
         });
         representatives.copied().collect()
@@ -405,7 +415,7 @@ mod tests {
             BTreeSet::from_iter(locations.clone().map(|location| location.machine_id)).len(),
             BTreeSet::from_iter(locations.clone().map(|location| location.member_id)).len().min(2),
             locations.clone().filter(|location| location.is_storage).count(),
-            BTreeSet::from_iter(locations.map(|location| location.site_index)).len(),
+            BTreeSet::from_iter(locations.map(|location| location.site_id)).len(),
         ]
     }
 
@@ -420,14 +430,17 @@ mod tests {
                 let location = Location {
                     machine_id: Some(MachineId::from_bytes([rng.random_range(0..12); 32])),
                     member_id: Some(MemberId::from_founder(device_ids[rng.random_range(0..3)])),
-                    site_index: Some(rng.random_range(0..3)),
+                    site_id: Some(SiteId::from_name(&rng.random_range(0..3).to_string())),
                     is_storage: rng.random_bool(0.3),
                     accepts_connections: true,
                     is_outdated: false,
                 };
                 (device_id, location)
             };
-            let planner = PlacementPlanner::from_locations(device_ids.iter().map(draw_location).collect());
+            let mut planner = PlacementPlanner::default();
+            planner.locations.extend(device_ids.iter().map(draw_location));
+            planner.locations.sort_by_key(|&(device_id, _)| device_id);
+            planner.summarize_locations();
             let (copy_count, holder_count) = (rng.random_range(2..5), rng.random_range(1..6));
             let holders: Vec<_> = device_ids.sample(rng, holder_count).copied().collect();
             let mut plan_holders = |holders: &[DeviceId]| {

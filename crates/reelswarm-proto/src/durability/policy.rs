@@ -56,6 +56,7 @@ const POSTPONEMENT_DIVISOR: u32 = 4;
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
 
 /// The timers and the running collection of one file. It decides only when a step runs, never which one.
+/// An idle file has no plan.
 #[derive(Default)]
 pub(super) struct Plan {
     pub collection: Option<Box<Collection>>,
@@ -197,8 +198,9 @@ impl Durability {
             self.end_collection(file_id, &mut plan);
             plan.step = plan.step.filter(|_| is_available);
         }
+        let is_active = plan.has_work() || plan.standby.is_active(context.now) || self.should_release_pin(file_id);
         if plan.collection.is_some()
-            || (is_available && (self.copies.has_copy(file_id) || self.is_unsaved_share(file_id, state)))
+            || (is_available && ((is_active && self.copies.has_copy(file_id)) || self.is_unsaved_share(file_id, state)))
         {
             self.plans.insert(file_id, plan);
         }
@@ -223,6 +225,10 @@ impl Durability {
             plan.reset_backoff();
             return None;
         };
+        if self.has_share_failed(file_id) && context.log.is_share_lost(file_id) {
+            // A further holder would make a share that nobody can read count as a version again.
+            return None;
+        }
         let (other_holders, rescue_time) = (self.list_present_pinners(file_id, context), copy.rescue_time);
         let mut reachable_holders = other_holders.clone();
         reachable_holders.retain(|&device_id| !self.reachability.is_unreachable(device_id));

@@ -35,6 +35,10 @@ impl Standby {
         }
     }
 
+    pub fn is_active(&self, now: Duration) -> bool {
+        self.shortage.is_some() || now < self.next_review_time
+    }
+
     /// Whether this device has to place a pin on another device, because it cannot take one itself.
     pub fn needs_remote_pin(&self) -> bool {
         self.shortage.as_ref().is_some_and(|shortage| shortage.lacks_room)

@@ -122,6 +122,8 @@ impl Replica {
             }
         }
         if change.is_validity_changed {
+            // A device that was admitted twice may belong to another member now.
+            self.unplanned_devices.extend(self.core.log.iter_current_device_ids());
             // A restart must not readmit a removed device, however briefly.
             self.writer.schedule_write(self.core.now);
         }
@@ -140,6 +142,8 @@ impl Replica {
     }
 
     fn mirror_device(&mut self, device_id: DeviceId) {
+        self.unplanned_devices.insert(device_id);
+        self.changed_devices.insert(device_id);
         let core = &mut self.core;
         if core.log.is_current(device_id) {
             let info = core.log.get_device_info(device_id);

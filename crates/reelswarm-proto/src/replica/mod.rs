@@ -98,6 +98,9 @@ pub struct Replica {
     actions: VecDeque<Action>,
     is_notification_pending: bool,
     pending_log_changes: Vec<LogChange>,
+    /// The devices that have changed since the planner has read them, and since [`Self::take_changed_devices`].
+    unplanned_devices: BTreeSet<DeviceId>,
+    changed_devices: BTreeSet<DeviceId>,
     is_sync_clock_stopped: bool,
     is_restored: bool,
 }
@@ -151,6 +154,8 @@ impl Replica {
             actions: VecDeque::new(),
             is_notification_pending: false,
             pending_log_changes: Vec::new(),
+            unplanned_devices: BTreeSet::new(),
+            changed_devices: BTreeSet::new(),
             is_sync_clock_stopped: false,
             is_restored: false,
         };
@@ -294,6 +299,11 @@ impl Replica {
         self.is_sync_clock_stopped = is_stopped;
     }
 
+    /// Returns the devices that have become current, have ceased to be, or have a new `DeviceInfo` since the last call.
+    pub fn take_changed_devices(&mut self) -> BTreeSet<DeviceId> {
+        std::mem::take(&mut self.changed_devices)
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
@@ -392,8 +402,8 @@ impl Replica {
     }
 
     fn advance_durability(&mut self) {
-        if self.durability.has_device_change {
-            self.core.planner = PlacementPlanner::new(&self.core.log);
+        if !self.unplanned_devices.is_empty() {
+            self.core.planner.update_devices(&self.core.log, std::mem::take(&mut self.unplanned_devices));
         }
         self.durability.evaluate_files(self.core.get_context());
         for output in self.durability.take_outputs() {

@@ -11,6 +11,7 @@ mod verification;
 mod verification_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -221,6 +222,16 @@ impl CopyTable {
 
     pub fn iter_file_ids(&self) -> impl Iterator<Item = FileId> {
         self.copies.keys().copied()
+    }
+
+    /// Returns the file that follows `file_id`, or the first one after the last.
+    pub(super) fn find_next_file(&self, file_id: FileId) -> Option<FileId> {
+        let mut copies = self.copies.range((Bound::Excluded(file_id), Bound::Unbounded)).chain(&self.copies);
+        copies.next().map(|(&next_id, _)| next_id)
+    }
+
+    pub(super) fn copy_count(&self) -> usize {
+        self.copies.len()
     }
 
     pub(super) fn fetch_count(&self) -> usize {
