@@ -1,6 +1,6 @@
 //! Reports the files that have too few copies, and those that too few members can read, which no repair notices.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::{FileState, Log, MemberId};
@@ -36,18 +36,19 @@ impl Shares {
         if self.replica.read_log(|log| log.get_file_state(file_id)) != FileState::Live {
             return None;
         }
-        describe_key_holders(&self.rpc, KeySurvey::for_files(&self.replica, &[file_id]).await).await.remove(&file_id)
+        let survey = KeySurvey::for_files(&self.replica, &[file_id]).await;
+        describe_key_holders(&self.rpc, survey, &HashSet::from([file_id])).await.remove(&file_id)
     }
 
-    /// Returns the key holders of every live file.
-    pub async fn probe_all_key_holders(&self) -> HashMap<FileId, KeyHolders> {
-        describe_key_holders(&self.rpc, KeySurvey::for_states(&self.replica, |state| state == FileState::Live).await)
-            .await
+    /// Returns the key holders of the live files that may have too few, and of those among `included_ids`.
+    pub async fn probe_key_risks(&self, included_ids: &HashSet<FileId>) -> HashMap<FileId, KeyHolders> {
+        let survey = KeySurvey::for_states(&self.replica, |state| state == FileState::Live).await;
+        describe_key_holders(&self.rpc, survey, included_ids).await
     }
 
     /// Sets the key holders of `files`, and appends the files that lack only key holders, those with the fewest first.
     pub async fn add_key_risks(&self, files: &mut Vec<AtRiskFile>) {
-        let mut holders_by_file = self.probe_all_key_holders().await;
+        let mut holders_by_file = self.probe_key_risks(&files.iter().map(|file| file.file_id).collect()).await;
         files.iter_mut().for_each(|file| file.key_holders = holders_by_file.remove(&file.file_id));
         let copy_risk_count = files.len();
         for (file_id, holders) in holders_by_file.into_iter().filter(|(_, holders)| holders.is_at_risk()) {
@@ -70,13 +71,20 @@ fn add_private_name(replica: &Replica, file: FileDurability) -> FileDurability {
 }
 
 /// A device that answered recently counts as reachable without a dial, since it may accept no connections.
-async fn describe_key_holders(rpc: &RpcClient, mut survey: KeySurvey) -> HashMap<FileId, KeyHolders> {
+async fn describe_key_holders(
+    rpc: &RpcClient,
+    mut survey: KeySurvey,
+    included_ids: &HashSet<FileId>,
+) -> HashMap<FileId, KeyHolders> {
     let required_member_count = survey.index.required_member_count();
     let probe_device =
         |device_id| async move { rpc.replica().is_reachable(device_id) || rpc.probe_device(device_id).await };
     survey.probe_holders(rpc, required_member_count, &BTreeSet::new(), probe_device).await;
     let (mut holders_by_file, mut audience_sizes) = (HashMap::new(), HashMap::new());
-    for group in &survey.groups {
+    for group in &mut survey.groups {
+        if group.reachable_members.len() >= required_member_count {
+            group.file_ids.retain(|file_id| included_ids.contains(file_id));
+        }
         let member_ids = survey.index.list_members(&group.holders);
         let (member_count, reachable_member_count) = (member_ids.len(), group.reachable_members.len());
         rpc.replica()

@@ -139,7 +139,8 @@ fn check_pins(shares: &Shares) -> Option<Check> {
 
 /// Returns `None` if every live file has enough key holders.
 async fn check_key_holders(shares: &Shares) -> Option<Check> {
-    let file_count = shares.probe_all_key_holders().await.values().filter(|holders| holders.is_at_risk()).count();
+    let file_count =
+        shares.probe_key_risks(&Default::default()).await.values().filter(|holders| holders.is_at_risk()).count();
     let message =
         format!("files that too few reachable members can read: {file_count}; `reelswarm at-risk` shows the remedies");
     (file_count > 0).then(|| Check::new("keys", Severity::Warning, message))
