@@ -60,6 +60,8 @@ The first scenario had a file with four copies in a group that the removal had r
 | Check | Result |
 |---|---|
 | Log properties, 24 histories with discards by two admins, one of which is removed | Equal to the naive fold in every order |
+| Fault simulator, seeds 0 to 199 | No violation, but only 15 adoptions and 4 discards |
+| The same with [more removals of members](leavers-simulator.patch), seeds 1000 to 1047 | 33 adoptions, 28 discards and 53 expired pins. Seed 1004 failed through the oracle, which expected a link to another member's adoption that arrived after the offer was signed. It now considers only the adopter's own, and that seed passes |
 | Fault test, `leavers`, seeds 1 and 2, debug build, 8 daemons for 714 s | 78 faults, 48 adoptions, 53 `adopt` commands that lost their daemon, 18 discards refused for a pending adoption, 6 wraps: no violation |
 | The real `62e5c46` and `8964bde` | They read an adoption, block a discard, and after a rollback have the same index |
 | Four debug daemons on one host, at a load average of about 100 on 32 cores, one run | 501 files of up to 20 kB: 102 s to adopt and save, 1.3 s to discard. 400 MB: 24 s to adopt from a local copy, against 13 s for its first share |
@@ -72,4 +74,5 @@ The author of the feature wrote all of these checks.
 - `adopt` ends with its client, and a large file starts again after a restart.
 - `remove --undo-since` does not undo a stolen admin's discards, so each file needs a `restore`.
 - A member can block the discard of a file with an adoption that it never saves. The error names that share, and removing the member and discarding it ends that.
+- The fault simulator seldom has a removed member with files, unless the patch above is applied.
 - The year simulator has no adoptions, and the fault test removes the member while no fault is active.

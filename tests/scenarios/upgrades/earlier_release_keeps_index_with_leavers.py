@@ -29,7 +29,8 @@ def run_scenario(world):
     run_command(ana, "remove", "ben", "--force")
     ben.stop()
     adoption_id = run_command(ana, "adopt", "--from", "ben", "--timeout", 60)["files"][0]["adoption_id"]
-    world.expect(world.converge() and has_one_index([ana, cy, dee]), "both releases have the same index")
+    is_listed = lib.wait(lambda: adoption_id in cy.ids() and has_one_index([ana, cy, dee]), 60)
+    world.expect(is_listed, "both releases have the same index")
     world.binary = earlier_binary
     result, world.binary = fetch_file(world, cy, adoption_id), tested_binary
     world.expect(result[1] == digest, "the earlier release reads the adoption", result)

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use reelswarm_crypto::FileId;
-use reelswarm_log::{FileDescription, FileState, Log, Role};
+use reelswarm_log::{FileDescription, FileState, Log, MemberId, Role};
 use reelswarm_proto::replica::Command;
 
 use super::oracle::FileRecord;
@@ -64,10 +64,12 @@ impl World {
         self.submit_command(machine_index, command, Continuation::Discard);
     }
 
-    /// Returns the file that the adoption of `original_id`, which `log` has, should replace.
-    pub fn derive_adopted_ancestor(&self, original_id: FileId, log: &Log) -> Option<FileId> {
+    /// Returns the file that the adoption of `original_id` by `member_id`, which `log` has, should replace. Another member's
+    /// adoption of an ancestor can arrive between the signing of that offer and the completion of its command.
+    pub fn derive_adopted_ancestor(&self, original_id: FileId, member_id: MemberId, log: &Log) -> Option<FileId> {
+        let is_own = |file_id: &FileId| self.oracle.files[file_id].sharer == member_id;
         let mut ancestor_ids = self.oracle.version_paths.get_path(original_id).iter().rev().skip(1);
-        ancestor_ids.find_map(|&id| self.iter_adoptions(id, log).next().filter(|_| log.get_file(id).is_some()))
+        ancestor_ids.find_map(|&id| self.iter_adoptions(id, log).find(is_own).filter(|_| log.get_file(id).is_some()))
     }
 
     fn iter_adoptions(&self, original_id: FileId, log: &Log) -> impl Iterator<Item = FileId> {
