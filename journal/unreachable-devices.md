@@ -110,6 +110,14 @@ A silent gateway's forwarded links now close when the probe of the gateway itsel
 With five daemons of a debug build in namespaces on a loaded host, the other gateway had forwarded 1 MB after a median of 10.9 s without that rule (8 losses, 7.4 to 12.1), and 5.9 s with it (5 losses, 5.7 to 10.7).
 The table above is from before it.
 
+The probe's timeout cannot be shorter, since a home's router may queue for 2 s, and `TCP_USER_TIMEOUT` would have the same problem. But the answer of a second gateway passes the same queue. So when a transfer's data stops, both ends now
+ask all their gateways, and give up on the one that is 1 s behind another. Before, only the end that had dialed knew which gateway forwarded the link.
+
+| `bench.gateway --size-mb 80 --silent-loss`, seeds 1 to 3, side by side on a loaded host | The fetch, s | With both gateways, s |
+|---|---|---|
+| Before | 25.2, 31.6, 24.8 | 18.1, 18.5, 18.0 |
+| **With the check** | 20.5, 20.5, 23.1 | 18.0, 19.4, 17.6 |
+
 36 idle daemons sent 0.74 kB/s each at the median, against 0.80 at `3bc27e3`.
 
 The fault test's `gateways` scenario passed with seed 1. With seed 2 it reported a crash: the tool had paused a daemon 0.2 ms after spawning it, before `setsid`, and that process died
@@ -120,7 +128,7 @@ of SIGHUP as the shell that had started the tool exited. No other check failed. 
 - A site with more indirect fetchers than direct machines is limited to their ratio. Direct machines of other sites could help, and do not.
 - The coordinator introduces indirect fetchers to each other, since those behind one NAT do reach each other.
 - The duplicates of a sharer that is alone in its site keep the first row at the limit of 1.30.
-- A gateway that goes silent still costs one probe timeout, 4 to 8 s. If neither the gateway nor the peer is a gossip neighbour, that is the link's 20 s.
+- A gateway that goes silent costs a transfer 2.5 to 5 s. The check takes about 1.5 s of that, and the rest was not traced.
 - A removed device is not forwarded, so its rescue needs a direct path or a gateway as its receiver.
 - A gateway that may not dial into the studio would need the studio's machines to register too.
 - A forwarded link moves to a direct route only when it closes or the source address changes.

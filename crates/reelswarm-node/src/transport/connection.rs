@@ -79,6 +79,7 @@ async fn read_frames(
         [FrameKind::Keepalive, FrameKind::Control, FrameKind::Swarm, FrameKind::PieceHeader];
     let on_progress = || {
         state.has_received_data.store(true, Ordering::Relaxed);
+        state.has_fresh_data.store(true, Ordering::Relaxed);
         state.needs_keepalive.store(true, Ordering::Relaxed);
     };
     loop {

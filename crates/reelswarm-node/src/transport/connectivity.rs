@@ -1,5 +1,6 @@
 //! Drives the state machines of [`reelswarm_proto::connectivity`], and serves peers as a broker and as a tester.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -11,19 +12,23 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::InboundAccess;
-use reelswarm_proto::connectivity::{ConnectivityMessage, InboundMonitor, Registrar, TestOutcome};
+use reelswarm_proto::connectivity::{
+    ConnectivityMessage, GatewayWatch, InboundMonitor, Registrar, TestOutcome, WatchActions,
+};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::handshake::HANDSHAKE_TIMEOUT;
-use super::link::{get_open_link, list_open_routes, summarize_links, with_link};
+use super::link::{LinkHandle, get_open_link, list_open_routes, summarize_links, with_link};
 use super::resolver::SYSTEM_RESOLVER;
 use super::{Shared, Transport, callback};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// While a test is due or running.
 const TEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// While a gateway forwards data or is checked. A transfer has some in each interval.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers one lost SYN. The kernel of the tested device answers, so its daemon's load does not matter.
 const TEST_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -46,12 +51,13 @@ pub(super) struct Connectivity {
     start_time: Instant,
     monitor: Mutex<InboundMonitor>,
     registrar: Mutex<Registrar>,
+    gateway_watch: Mutex<GatewayWatch>,
 }
 
 impl Connectivity {
     pub fn new(own_id: DeviceId, access: InboundAccess) -> Self {
         let monitor = Mutex::new(InboundMonitor::new(own_id, access));
-        Self { start_time: Instant::now(), monitor, registrar: Mutex::default() }
+        Self { start_time: Instant::now(), monitor, registrar: Mutex::default(), gateway_watch: Mutex::default() }
     }
 
     pub fn get_access(&self) -> InboundAccess {
@@ -71,12 +77,20 @@ impl Transport {
     /// Tests whether this device accepts connections, and keeps it registered if not. `publish_access` is called
     /// repeatedly with the present result.
     pub async fn run_connectivity(self, publish_access: impl Fn(InboundAccess)) {
-        let mut tested_addresses = None;
-        loop {
-            let is_testing = poll_state_machines(&self.0, &mut tested_addresses);
-            publish_access(self.0.connectivity.get_access());
-            sleep(if is_testing { TEST_POLL_INTERVAL } else { POLL_INTERVAL }).await;
-        }
+        let run_tests = async {
+            let mut tested_addresses = None;
+            loop {
+                let is_testing = poll_state_machines(&self.0, &mut tested_addresses);
+                publish_access(self.0.connectivity.get_access());
+                sleep(if is_testing { TEST_POLL_INTERVAL } else { POLL_INTERVAL }).await;
+            }
+        };
+        let watch_gateways = async {
+            loop {
+                sleep(if poll_gateway_watch(&self.0) { WATCH_INTERVAL } else { POLL_INTERVAL }).await;
+            }
+        };
+        tokio::join!(run_tests, watch_gateways);
     }
 
     pub fn get_connectivity_status(&self) -> ConnectivityStatus {
@@ -98,7 +112,7 @@ fn poll_state_machines(shared: &Arc<Shared>, tested_addresses: &mut Option<Vec<S
     let Some(addresses) = shared.directory.locate_peer(shared.own_id).map(|location| location.addresses) else {
         return false;
     };
-    let Connectivity { start_time, monitor, registrar } = &shared.connectivity;
+    let Connectivity { start_time, monitor, registrar, .. } = &shared.connectivity;
     let (roster, now) = (shared.directory.get_roster(), start_time.elapsed());
     let linked_peers = Vec::from_iter(list_open_routes(shared).into_iter().map(|(peer, _)| peer));
     let links = summarize_links(shared, &roster);
@@ -122,6 +136,28 @@ fn poll_state_machines(shared: &Arc<Shared>, tested_addresses: &mut Option<Vec<S
     is_testing
 }
 
+/// Returns whether a gateway is being watched.
+fn poll_gateway_watch(shared: &Arc<Shared>) -> bool {
+    let Connectivity { start_time, gateway_watch, .. } = &shared.connectivity;
+    let active_gateways = shared.links.lock().values().filter_map(LinkHandle::take_active_gateway).collect();
+    let WatchActions { checked_gateways, silent_gateways } =
+        gateway_watch.lock().poll_actions(&active_gateways, start_time.elapsed());
+    if !checked_gateways.is_empty() {
+        let own_gateways = shared.directory.get_roster().list_gateways(shared.own_id);
+        let gateways = checked_gateways.into_iter().chain(own_gateways).filter(|gateway| *gateway != shared.own_id);
+        for gateway in BTreeSet::from_iter(gateways) {
+            send_message(shared, gateway, &ConnectivityMessage::Register);
+        }
+    }
+    for gateway in silent_gateways {
+        tracing::debug!(%gateway, "the gateway has gone silent");
+        let links = shared.links.lock();
+        let forwarded_links = links.values().filter(|link| link.get_gateway() == Some(gateway));
+        links.get(&gateway).into_iter().chain(forwarded_links).for_each(LinkHandle::close);
+    }
+    gateway_watch.lock().is_active()
+}
+
 fn send_message(shared: &Arc<Shared>, peer: DeviceId, message: &ConnectivityMessage) {
     with_link(shared, peer, |link| link.queue_connectivity(message));
 }
@@ -130,7 +166,11 @@ fn send_message(shared: &Arc<Shared>, peer: DeviceId, message: &ConnectivityMess
 pub(super) fn handle_message(shared: &Arc<Shared>, peer: DeviceId, message: ConnectivityMessage) {
     match message {
         ConnectivityMessage::Register => send_message(shared, peer, &ConnectivityMessage::Registered),
-        ConnectivityMessage::Registered => shared.connectivity.registrar.lock().handle_answer(peer),
+        ConnectivityMessage::Registered => {
+            let Connectivity { start_time, registrar, gateway_watch, .. } = &shared.connectivity;
+            registrar.lock().handle_answer(peer);
+            gateway_watch.lock().handle_answer(peer, start_time.elapsed());
+        }
         ConnectivityMessage::FindDevice { target, nonce, should_dial } => {
             let link = get_open_link(shared, target);
             if let Some(link) = link.as_ref().filter(|_| should_dial) {

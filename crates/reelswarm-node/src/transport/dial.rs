@@ -34,13 +34,20 @@ pub enum Route {
     Forwarded(DeviceId),
     /// The peer has dialed.
     Inbound,
-    /// The peer has dialed a gateway.
-    Tunneled,
+    /// The peer has dialed this gateway.
+    Tunneled(DeviceId),
 }
 
 impl Route {
+    pub fn get_gateway(self) -> Option<DeviceId> {
+        match self {
+            Self::Forwarded(gateway) | Self::Tunneled(gateway) => Some(gateway),
+            Self::Direct(_) | Self::Inbound => None,
+        }
+    }
+
     pub fn has_gateway(self) -> bool {
-        matches!(self, Self::Forwarded(_) | Self::Tunneled)
+        self.get_gateway().is_some()
     }
 }
 
@@ -85,7 +92,7 @@ pub(super) async fn dial_lane(
     let result = match route {
         Route::Forwarded(gateway) => return Box::pin(dial_forwarded(shared, vec![gateway], peer)).await,
         Route::Direct(address) => dial_addresses(shared, &[address.to_string()], peer, None).await.ok(),
-        Route::Inbound | Route::Tunneled => None,
+        Route::Inbound | Route::Tunneled(_) => None,
     };
     match result {
         Some(connection) => Ok(connection),

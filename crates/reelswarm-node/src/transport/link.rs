@@ -79,10 +79,18 @@ impl LinkHandle {
         }
     }
 
+    pub fn get_gateway(&self) -> Option<DeviceId> {
+        self.state.route.lock().and_then(Route::get_gateway)
+    }
+
+    /// Returns the gateway, if it has forwarded data since the previous call.
+    pub fn take_active_gateway(&self) -> Option<DeviceId> {
+        self.get_gateway().filter(|_| self.state.has_fresh_data.swap(false, Ordering::Relaxed))
+    }
+
     /// Whether `gateway` forwards this link, and no data has arrived since the last activity check.
     pub fn is_silent_through(&self, gateway: DeviceId) -> bool {
-        *self.state.route.lock() == Some(Route::Forwarded(gateway))
-            && !self.state.has_received_data.load(Ordering::Relaxed)
+        self.get_gateway() == Some(gateway) && !self.state.has_received_data.load(Ordering::Relaxed)
     }
 
     pub fn close(&self) {

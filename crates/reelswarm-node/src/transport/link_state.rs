@@ -15,6 +15,8 @@ pub struct LinkState {
     pub has_sent_data: AtomicBool,
     pub has_received_data: AtomicBool,
     pub has_received_keepalive: AtomicBool,
+    /// Like `has_received_data`, but cleared at each poll of the gateways.
+    pub has_fresh_data: AtomicBool,
     /// Whether data has arrived since the last write.
     pub needs_keepalive: AtomicBool,
     /// `None` until the link is open. Only a side that has dialed opens lanes, since it may accept no connection.

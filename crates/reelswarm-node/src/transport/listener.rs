@@ -103,11 +103,11 @@ pub(super) async fn serve_stream(
         Hello::Callback(nonce) => shared.pending_requests.lock().deliver_stream(peer, nonce, stream),
         Hello::Forward { target, pass } => gateway::handle_request(shared, stream, peer, target, pass).await,
         _ if !shared.directory.is_current(peer) => write_handshake(&mut stream, HelloReply::Refused).await,
-        Hello::Tunnel if route == Route::Tunneled => Err(io::Error::other("tunnels do not nest")),
+        Hello::Tunnel if matches!(route, Route::Tunneled(_)) => Err(io::Error::other("tunnels do not nest")),
         Hello::Tunnel => {
             let socket = grant_socket(stream).await?;
-            let (stream, peer) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
-            serve_tunnel(shared, stream, peer).await
+            let (stream, requester) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
+            serve_tunnel(shared, stream, requester, peer).await
         }
         hello @ (Hello::Primary(peer_nonce) | Hello::Lane(peer_nonce)) => {
             let is_lane = matches!(hello, Hello::Lane(_));
@@ -125,6 +125,11 @@ pub(super) async fn serve_stream(
 }
 
 /// Boxed, because the call is recursive.
-fn serve_tunnel(shared: &Arc<Shared>, stream: TlsStream, peer: DeviceId) -> BoxFuture<'_, io::Result<()>> {
-    Box::pin(serve_stream(shared, stream, peer, None, Route::Tunneled))
+fn serve_tunnel(
+    shared: &Arc<Shared>,
+    stream: TlsStream,
+    peer: DeviceId,
+    gateway: DeviceId,
+) -> BoxFuture<'_, io::Result<()>> {
+    Box::pin(serve_stream(shared, stream, peer, None, Route::Tunneled(gateway)))
 }
