@@ -53,6 +53,8 @@ pub struct PeerTotals {
     pub claim_counts: [usize; 2],
     /// The upload slots that have not timed out: of the preferred peers, and of all.
     pub slot_counts: [[usize; 2]; 2],
+    /// The part of each that neighbours in other zones have.
+    pub cross_zone_slot_counts: [usize; 2],
     pub slow_uplink_counts: [usize; 2],
     /// The peers whose offers wait for an answer.
     pub senders: PeerMask,
@@ -67,6 +69,7 @@ pub struct PeerTotals {
 struct PeerSummary {
     route_index: u8,
     is_deferred: bool,
+    is_in_other_zone: bool,
     has_slow_uplink: bool,
     claim_count: u32,
     slot_count: u32,
@@ -86,6 +89,11 @@ impl PeerTotals {
         add_count(&mut self.slow_uplink_counts, summary.has_slow_uplink.into());
         for counts in &mut self.slot_counts[usize::from(summary.is_deferred)..] {
             add_count(counts, summary.slot_count);
+        }
+        if summary.is_in_other_zone {
+            for total in &mut self.cross_zone_slot_counts[usize::from(summary.is_deferred)..] {
+                *total = total.strict_add_signed(sign * summary.slot_count as isize);
+            }
         }
     }
 }
@@ -195,6 +203,7 @@ impl PeerTable {
         let summary = PeerSummary {
             route_index: peer.get_route(self.is_source) as u8,
             is_deferred: peer.is_deferred,
+            is_in_other_zone: peer.is_in_other_zone,
             has_slow_uplink: peer.interest.has_slow_uplink,
             claim_count: peer.claims.len().saturating_sub(peer.is_source.into()) as u32,
             slot_count: slot_count as u32,
@@ -256,6 +265,8 @@ mod tests {
             totals.claim_counts[route_index] += peer.claims.len();
             totals.slot_counts[0][route_index] += if peer.is_deferred { 0 } else { slot_count };
             totals.slot_counts[1][route_index] += slot_count;
+            totals.cross_zone_slot_counts[0] += if peer.is_in_other_zone && !peer.is_deferred { slot_count } else { 0 };
+            totals.cross_zone_slot_counts[1] += if peer.is_in_other_zone { slot_count } else { 0 };
             totals.senders.set_bit(index, !peer.received_offers.is_empty());
             totals.receivers.set_bit(index, peer.useful_pieces.len() > 0);
         }
@@ -273,7 +284,7 @@ mod tests {
             max_peer_count = max_peer_count.max(table.len());
             let index = rng.random_range(0..table.len());
             assert_eq!(table.find_peer(table[index].id), Some(index));
-            match rng.random_range(0..12) {
+            match rng.random_range(0..13) {
                 0 => _ = table.remove_peer(index),
                 1 => table[index].claims.push_back(PieceInFlight { index: 0, time: now }),
                 2 => table[index].received_offers.push_back(None),
@@ -281,7 +292,8 @@ mod tests {
                 4 => table[index].upload_timeout = Duration::from_millis(rng.random_range(0..300)),
                 5 => table.update_peers(|peer| peer.claims.len() == 1, |peer| peer.is_deferred ^= true),
                 6 => table.iter_mut().skip(index).take(2).for_each(|peer| peer.is_same_site ^= true),
-                7..10 => table[index].uploads.push_back(PieceInFlight { index: 0, time: now }),
+                7 => table[index].is_in_other_zone ^= true,
+                8..11 => table[index].uploads.push_back(PieceInFlight { index: 0, time: now }),
                 _ => assert_eq!(scan_peers(&table, now), *table.compute_totals(now), "now={now:?}"),
             }
         }

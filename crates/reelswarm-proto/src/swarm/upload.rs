@@ -12,6 +12,7 @@ use super::exchange::{Exchange, MAX_OFFER_COUNT, ProtocolViolation};
 use super::link_scheduler::Direction;
 use super::message::{Answer, PieceHeader, SwarmMessage};
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
+use super::peer_table::PeerTotals;
 use super::piece_set::PieceSet;
 use super::window::Route;
 use super::{Context, SwarmAction};
@@ -32,9 +33,13 @@ const SLOW_WINDOW_PIECES: f64 = 2.0;
 const SLOW_WINDOW_SECONDS: f64 = 0.08;
 /// Slots of other sites take at most this part of the mesh window.
 const EXPORT_SHARE: f64 = 0.2;
+/// So do those of other zones. They are slow while the zone's link is congested, and would starve the neighbours behind it.
+const CROSS_ZONE_SHARE: f64 = 0.5;
 
-/// The free slots by route: for preferred peers, and then for deferred ones. Those get what the preferred ones leave.
-type FreeCounts = [[usize; 2]; 2];
+/// The free slots by route, and at `CROSS_ZONE_INDEX` those for other zones: for preferred peers, and then for deferred
+/// ones. Those get what the preferred ones leave.
+type FreeCounts = [[usize; 3]; 2];
+const CROSS_ZONE_INDEX: usize = 2;
 
 #[derive(Clone, Copy)]
 enum Suggestion {
@@ -134,13 +139,14 @@ impl Exchange {
         }
         let has_receiver = !self.peers.find_ready_receivers(context.now).is_empty();
         let mut free_counts = if has_receiver { self.count_free_slots(context) } else { FreeCounts::default() };
-        while free_counts[0] != [0; 2]
+        while free_counts[0] != [0; 3]
             && let Some((peer_index, suggestion)) = self.select_receiver(free_counts, context)
         {
             let peer = &self.peers[peer_index];
             let route_index = peer.get_route(self.is_source) as usize;
             for counts in &mut free_counts[usize::from(peer.is_deferred)..] {
                 counts[route_index] = counts[route_index].saturating_sub(1);
+                counts[CROSS_ZONE_INDEX] = counts[CROSS_ZONE_INDEX].saturating_sub(usize::from(peer.is_mesh()));
             }
             self.make_offer(peer_index, suggestion, context);
         }
@@ -154,7 +160,7 @@ impl Exchange {
             let peer = &self.peers[peer_index];
             if context.now >= peer.next_offer_time
                 && !self.is_upload_paused(context)
-                && self.can_take_offer(peer, [[1; 2]; 2], context)
+                && self.can_take_offer(peer, [[1; 3]; 2], context)
             {
                 self.make_offer(peer_index, Suggestion::None, context);
             }
@@ -228,7 +234,8 @@ impl Exchange {
     /// `peer` must have an unoffered piece.
     fn can_take_offer(&self, peer: &Peer, free_counts: FreeCounts, context: &mut Context<'_>) -> bool {
         let route = peer.get_route(self.is_source);
-        free_counts[usize::from(peer.is_deferred)][route as usize] > 0
+        let window_index = if peer.is_in_other_zone { CROSS_ZONE_INDEX } else { route as usize };
+        free_counts[usize::from(peer.is_deferred)][window_index] > 0
             && peer.sent_offers.len() < MAX_OFFER_COUNT
             && (peer.count_upload_slots() == 0
                 || peer.count_upload_slots()
@@ -263,17 +270,26 @@ impl Exchange {
         if self.is_upload_paused(context) {
             return FreeCounts::default();
         }
-        let slot_counts = self.peers.compute_totals(now).slot_counts;
+        let PeerTotals { slot_counts, cross_zone_slot_counts, .. } = *self.peers.compute_totals(now);
         let [export_size, mesh_size] =
             [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
-        let [preferred_counts, [export_count, mesh_count]] = slot_counts.map(|[export_count, mesh_count]| {
+        let [max_export_count, max_cross_zone_count] =
+            [EXPORT_SHARE, CROSS_ZONE_SHARE].map(|share| (share * mesh_size as f64) as usize);
+        let [preferred_counts, mut deferred_counts] = [0, 1].map(|index| {
+            let [export_count, mesh_count] = slot_counts[index];
+            let used_count = mesh_count + export_count.min(max_export_count);
+            let excess_count = cross_zone_slot_counts[index].saturating_sub(max_cross_zone_count);
             [
                 export_size.saturating_sub(export_count),
-                mesh_size.saturating_sub(mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize)),
+                mesh_size.saturating_sub(used_count.saturating_sub(excess_count)),
+                mesh_size.saturating_sub(used_count),
             ]
         });
-        let has_mesh_slots = slot_counts[0][Route::Mesh as usize] > 0;
-        [preferred_counts, [if has_mesh_slots { export_count.min(mesh_count) } else { export_count }, mesh_count]]
+        if slot_counts[0][Route::Mesh as usize] > 0 {
+            let [export_count, _, mesh_count] = &mut deferred_counts;
+            *export_count = (*export_count).min(*mesh_count);
+        }
+        [preferred_counts, deferred_counts]
     }
 
     fn record_offer(&mut self, peer_index: usize, suggested_index: Option<u32>, context: &mut Context<'_>) {
