@@ -40,6 +40,14 @@ def build_sites(scale: StudioScale, rng: Random, node_count: int = 12, fetcher_c
     return create_crowd(scale.create_sites(3, node_count, 2), fetcher_count, scale, rng)
 
 
+def build_large_site(scale: StudioScale, rng: Random) -> Studio:
+    """A site of the main job: 21 switches of 16 with uplinks of 2 to 4 and queues of 20 ms. 40% take part."""
+    [site] = scale.create_sites(1, 21 * 16, 0)
+    for first in range(0, len(site.node_links), 16):
+        site.switches.append(Switch(scale.create_link(rng.choice((2, 3, 4))), [*range(first, first + 16)], None, 20))
+    return create_crowd([site], round(0.4 * len(site.node_links)), scale, rng)
+
+
 def build_small_sites(scale: StudioScale, rng: Random) -> Studio:
     return create_crowd(scale.create_sites(6, 6, 4), 30, scale, rng)
 
@@ -355,6 +363,8 @@ CASES: dict[str, Case] = {
     "switches-labelled": Case(build_labelled_switches),
     "switches-3x40": Case(partial(build_switches, switch_count=3, port_count=40, uplink_factor=10)),
     "switches-8x48": Case(partial(build_switches, switch_count=8, port_count=48, uplink_factor=10), StudioScale(5, 32)),
+    "switches-21x16": Case(build_large_site, StudioScale(5, 32)),
+    "switches-mild": Case(partial(build_switches, switch_count=4, port_count=24, uplink_factor=11, buffer_ms=20)),
     "switches-nested": Case(build_nested_switches),
     "switches-opposite": Case(build_opposite_files),
     "switches-vpn": Case(build_vpn),

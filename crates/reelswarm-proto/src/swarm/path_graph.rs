@@ -16,6 +16,11 @@ const MIN_MERGE_CONTRAST: f32 = 0.45;
 const MIN_BOTTLENECK_CONTRAST: f32 = 0.6;
 /// This quantile of a cluster's outside paths is taken to cross its bottleneck.
 const OUTSIDE_QUANTILE: f32 = 0.7;
+/// The delay terms fit this quantile, since some outside paths of an incomplete cluster cross no link.
+const FIT_QUANTILE: f32 = 0.6;
+const FIT_PASS_COUNT: usize = 2;
+/// A sum of two noisy terms can be near zero, which must not outweigh the other direction.
+const MIN_DISCOUNT: f32 = -1.0;
 const MIN_OUTSIDE_PATH_COUNT: usize = 3;
 /// A node without a cluster could have this quantile of its paths on all of them.
 const BASELINE_QUANTILE: f32 = 0.2;
@@ -29,7 +34,7 @@ pub struct Path {
     pub nodes: [usize; 2],
     pub latency: f32,
     pub is_receiver_behind: bool,
-    /// From 0 to 1, by the number of pieces.
+    /// It grows with the number of pieces.
     pub weight: f32,
 }
 
@@ -171,12 +176,53 @@ impl Connection {
         let contrast = [as_receivers, as_senders, mixed.get_value()].into_iter().flatten().fold(0.0, f32::max);
         contrast - self.pool_directions().compute_error()
     }
+
+    /// Returns by how much these paths are faster than the `terms` of both clusters explain, beyond half of the noise.
+    /// Beside congested clusters, any two others have a contrast, but no such discount.
+    fn compute_discount(&self, terms: [[Option<f32>; 2]; 2]) -> Option<f32> {
+        let mut discount = Mean::default();
+        for (receiver, mean) in self.0.into_iter().enumerate() {
+            if let [Some(first), Some(second), Some(latency)] =
+                [terms[receiver][0], terms[1 - receiver][1], mean.get_value()]
+            {
+                discount.add_sample(((first + second).max(1.0).log2() - latency).max(MIN_DISCOUNT), mean.weight);
+            }
+        }
+        Some(discount.get_value()? - discount.compute_error() / 2.0)
+    }
 }
 
-/// Merges clusters while the paths between two are nearer to their inside paths than to their outside paths.
+/// Explains the latency of each path between two clusters as the sum of a term of the receiving cluster and one of the
+/// sending cluster. Returns both terms by label. They are not logarithms.
+///
+/// Queues add up, so the sum fits every path that crosses the links of both clusters, whichever of them is congested. Only
+/// a path that avoids a congested link is faster.
+fn fit_delay_terms(labels: &[usize], paths: &[Path]) -> Vec<[Option<f32>; 2]> {
+    let samples = Vec::from_iter(paths.iter().filter_map(|path| {
+        let ends = path.nodes.map(|node| labels[node]);
+        (ends[0] != ends[1]).then(|| (ends, path.latency.exp2()))
+    }));
+    let (mut terms, mut residuals) = (vec![[None; 2]; labels.len()], vec![Vec::new(); labels.len()]);
+    for [end, other_end] in [[1, 0], [0, 1]].repeat(FIT_PASS_COUNT) {
+        let mut other_terms = Vec::from_iter(terms.iter().filter_map(|terms| terms[other_end]));
+        let usual_term = find_quantile(&mut other_terms, 0.5).unwrap_or(0.0);
+        for (ends, latency) in &samples {
+            residuals[ends[end]].push(latency - terms[ends[other_end]][other_end].unwrap_or(usual_term));
+        }
+        for (terms, residuals) in terms.iter_mut().zip(&mut residuals) {
+            terms[end] = find_quantile(residuals, FIT_QUANTILE).filter(|_| residuals.len() >= MIN_OUTSIDE_PATH_COUNT);
+            residuals.clear();
+        }
+    }
+    terms
+}
+
+/// Merges clusters while the paths between two are nearer to their inside paths than to their outside paths, and faster
+/// than their delay terms explain.
 fn merge_clusters(labels: &mut [usize], paths: &[Path]) {
     for _ in 0..MAX_PASS_COUNT {
         let clusters = describe_clusters(labels, paths);
+        let terms = fit_delay_terms(labels, paths);
         // By pair, the smaller cluster first.
         let mut connections = BTreeMap::<[usize; 2], Connection>::new();
         for path in paths.iter().filter(|path| labels[path.nodes[0]] != labels[path.nodes[1]]) {
@@ -192,7 +238,8 @@ fn merge_clusters(labels: &mut [usize], paths: &[Path]) {
             let inside = references.filter_map(|cluster| cluster.inside.get_value()).reduce(f32::max);
             let excess = latency.get_value()? - inside.unwrap_or(f32::INFINITY);
             let contrast = connection.compute_contrast(pair);
-            let is_proven = latency.weight >= pair[0].compute_required_weight(pair[1]);
+            let is_proven = latency.weight >= pair[0].compute_required_weight(pair[1])
+                && connection.compute_discount(ends.map(|label| terms[label])) >= Some(MIN_MERGE_CONTRAST);
             (is_proven && contrast > MIN_MERGE_CONTRAST && 2.0 * excess < contrast).then_some((contrast, ends))
         }));
         if merges.is_empty() {
@@ -218,6 +265,8 @@ pub struct Clustering {
     pub clusters: Vec<Cluster>,
     pub has_bottleneck: Vec<bool>,
     pub paths: Vec<Path>,
+    /// By node: whether a bottleneck separates it from other nodes of its zone.
+    pub is_separated: Vec<bool>,
 }
 
 impl Clustering {
@@ -227,11 +276,12 @@ impl Clustering {
         let inside_paths = Vec::from_iter(paths.iter().copied().filter(is_inside));
         let parts = improve_clusters((0..zones.len()).collect(), &inside_paths);
         let has_bottleneck = detect_bottlenecks(&parts, &inside_paths);
-        let is_apart = |zone: ZoneId, part: usize| zone == ZoneId::REST || has_bottleneck[part];
-        let keys = zones.iter().zip(parts).map(|(zone, part)| (*zone, is_apart(*zone, part).then_some(part)));
+        let is_separated = Vec::from_iter(parts.iter().map(|part| has_bottleneck[*part]));
+        let is_apart = |node: usize| zones[node] == ZoneId::REST || is_separated[node];
+        let keys = (0..zones.len()).map(|node| (zones[node], is_apart(node).then_some(parts[node])));
         let labels = improve_clusters(label_nodes(keys), &paths);
         let (clusters, has_bottleneck) = (describe_clusters(&labels, &paths), detect_bottlenecks(&labels, &paths));
-        Self { zones, labels, clusters, has_bottleneck, paths }
+        Self { zones, labels, clusters, has_bottleneck, paths, is_separated }
     }
 
     /// Returns whether the node has a zone, but belongs to no cluster.

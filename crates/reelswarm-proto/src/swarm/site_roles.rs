@@ -18,7 +18,7 @@ use super::profile::{Profile, RateLevel, ZoneId, get_prefix};
 /// A stripe moves only if that divides its importer's stripes per weight by more than this.
 const MIN_REASSIGNMENT_GAIN: f64 = 1.2;
 
-/// A zone with under this part of the members of the largest is likely to have a narrow uplink, such as a desk switch.
+/// A zone under this part of the size of the median member's zone is likely to have a narrow uplink, such as a desk switch.
 /// It gets few stripes of the site, and supplies no other zone.
 const SMALL_ZONE_DIVISOR: usize = 2;
 const SMALL_ZONE_WEIGHT: u8 = 20;
@@ -180,13 +180,15 @@ impl SiteRoles {
         for (device, member) in &self.members {
             zones.entry(member.profile.zone).or_default().insert(*device, *member);
         }
-        let max_size = zones.values().map(BTreeMap::len).max().unwrap_or(0);
+        let mut sizes = Vec::from_iter(self.members.values().map(|member| zones[&member.profile.zone].len()));
+        sizes.sort_unstable();
+        let usual_size = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
         let mut candidates = self.members.clone();
         let mut rates = Vec::from_iter(self.members.values().map(|member| member.profile.possible_rate));
         rates.sort_unstable();
         for Member { import_weight, profile, .. } in candidates.values_mut() {
             // A fast machine may have joined a zone by mistake, and has no other way to prove its rate.
-            if is_small_zone(zones[&profile.zone].len(), max_size)
+            if is_small_zone(zones[&profile.zone].len(), usual_size)
                 && !profile.proven_rate.is_above(rates[rates.len() / 2])
             {
                 *import_weight = (*import_weight).min(SMALL_ZONE_WEIGHT);
@@ -209,7 +211,7 @@ impl SiteRoles {
         }
         self.large_zones = zones
             .iter()
-            .filter(|(_, members)| !is_small_zone(members.len(), max_size))
+            .filter(|(_, members)| !is_small_zone(members.len(), usual_size))
             .map(|(zone, _)| *zone)
             .collect();
         let top_rate = find_top_rate(&self.members);
@@ -228,7 +230,7 @@ impl SiteRoles {
             });
             let is_in_backbone = |device: &DeviceId| {
                 let Member { import_weight, profile, .. } = self.members[device];
-                import_weight > MIN_IMPORT_WEIGHT && !is_small_zone(zones[&profile.zone].len(), max_size)
+                import_weight > MIN_IMPORT_WEIGHT && !is_small_zone(zones[&profile.zone].len(), usual_size)
             };
             order.truncate(order.iter().rposition(is_in_backbone).map_or(order.len(), |index| index + 1));
         }
@@ -243,8 +245,8 @@ fn mix_bits(first: u32, second: u32) -> u64 {
     hasher.finish()
 }
 
-fn is_small_zone(size: usize, max_size: usize) -> bool {
-    size * SMALL_ZONE_DIVISOR < max_size
+fn is_small_zone(size: usize, usual_size: usize) -> bool {
+    size * SMALL_ZONE_DIVISOR < usual_size
 }
 
 fn get_stripes(importers: &Importers, device: DeviceId) -> Stripes {

@@ -24,8 +24,9 @@ const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 const MIN_REPORT_COUNT: usize = 4;
 /// A path counts until its receiver has sent this many reports without it.
 const MAX_PATH_AGE: u8 = 5;
-/// A path has its full weight with this many pieces.
-const FULL_WEIGHT_PIECES: f32 = 3.0;
+/// A path has a weight of 1 with this many pieces. Successive pieces meet the same queues, so more count by their root.
+const UNIT_WEIGHT_PIECES: f32 = 3.0;
+const MAX_PATH_WEIGHT: f32 = 4.0;
 /// An outlier leaves its zone if its paths inside it are slower than its others by this much.
 const MIN_STRANGER_CONTRAST: f32 = 1.0;
 /// A slow machine looks like one behind a bottleneck. So after this many rounds that move no node, its probes back off.
@@ -36,6 +37,8 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(64);
 
 /// A zone has settled once most of its nodes have been in it for this long.
 const SETTLING_TIME: Duration = Duration::from_secs(6);
+/// A zone with this many nodes has settled at once. A right merge saves one copy, and a wrong one costs one for every few nodes.
+const LARGE_ZONE_SIZE: usize = 8;
 
 /// A settled node stays in its zone while its rate is near this quantile of the site.
 const USUAL_RATE_QUANTILE: f32 = 0.6;
@@ -82,7 +85,7 @@ impl ZoneLearner {
         self.report_count += 1;
         let paths = &mut self.records.entry(receiver).or_default().paths;
         paths.retain(|_, path| {
-            (path.piece_count, path.age) = (path.piece_count.min(FULL_WEIGHT_PIECES), path.age + 1);
+            (path.piece_count, path.age) = (path.piece_count.min(UNIT_WEIGHT_PIECES), path.age + 1);
             path.age <= MAX_PATH_AGE
         });
         for sample in samples.iter().take(MAX_SAMPLE_COUNT).filter(|sample| sample.piece_count > 0) {
@@ -119,9 +122,13 @@ impl ZoneLearner {
         let mut new_zones = name_zones(&clustering, rng);
         let congested_nodes = (0..devices.len()).filter(|node| clustering.has_bottleneck[clustering.labels[*node]]);
         self.congested_zones = congested_nodes.map(|node| new_zones[node]).collect();
+        let mut zone_sizes = BTreeMap::<ZoneId, usize>::new();
+        clustering.zones.iter().for_each(|zone| *zone_sizes.entry(*zone).or_default() += 1);
         let is_content = |node: usize| {
-            let record = self.records.get(&devices[node]);
-            !nodes[&devices[node]].is_starved && record.is_none_or(|record| now >= record.settling_time)
+            let has_settled = zone_sizes[&clustering.zones[node]] >= LARGE_ZONE_SIZE
+                || self.records.get(&devices[node]).is_none_or(|record| now >= record.settling_time);
+            // A zone with a bottleneck inside is wrong, even if its members keep up at the cost of other zones.
+            has_settled && !nodes[&devices[node]].is_starved && !clustering.is_separated[node]
         };
         keep_settled_zones(&clustering.zones, &mut new_zones, is_content);
         // An idle relay is fast on any path that is only slightly congested, and outside the zones it does no harm.
@@ -160,7 +167,8 @@ impl ZoneLearner {
         for (receiver, (device, profile)) in nodes.iter().enumerate() {
             for (prefix, path) in self.records.get(device).into_iter().flat_map(|record| &record.paths) {
                 if let Some(&sender) = indexes.get(prefix).filter(|sender| **sender != receiver) {
-                    let weight = (path.piece_count / FULL_WEIGHT_PIECES).min(1.0);
+                    let unit_count = path.piece_count / UNIT_WEIGHT_PIECES;
+                    let weight = unit_count.min(unit_count.sqrt()).min(MAX_PATH_WEIGHT);
                     paths.push(Path {
                         nodes: [receiver, sender],
                         latency: path.latency,
