@@ -33,8 +33,9 @@ const SLOW_WINDOW_PIECES: f64 = 2.0;
 const SLOW_WINDOW_SECONDS: f64 = 0.08;
 /// Slots of other sites take at most this part of the mesh window.
 const EXPORT_SHARE: f64 = 0.2;
-/// So do those of other zones. They are slow while the zone's link is congested, and would starve the neighbours behind it.
-const CROSS_ZONE_SHARE: f64 = 0.5;
+/// Other zones can always have this part of the mesh window, and their further slots take nothing from the neighbours
+/// inside the zone. Across a congested link they are slow, and would otherwise fill the window.
+const CROSS_ZONE_SHARE: f64 = 0.2;
 
 /// The free slots by route, and at `CROSS_ZONE_INDEX` those for other zones: for preferred peers, and then for deferred
 /// ones. Those get what the preferred ones leave.
@@ -273,16 +274,16 @@ impl Exchange {
         let PeerTotals { slot_counts, cross_zone_slot_counts, .. } = *self.peers.compute_totals(now);
         let [export_size, mesh_size] =
             [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
-        let [max_export_count, max_cross_zone_count] =
-            [EXPORT_SHARE, CROSS_ZONE_SHARE].map(|share| (share * mesh_size as f64) as usize);
+        let cross_zone_size = CROSS_ZONE_SHARE * mesh_size as f64;
         let [preferred_counts, mut deferred_counts] = [0, 1].map(|index| {
             let [export_count, mesh_count] = slot_counts[index];
-            let used_count = mesh_count + export_count.min(max_export_count);
-            let excess_count = cross_zone_slot_counts[index].saturating_sub(max_cross_zone_count);
+            let used_count = mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize);
+            let excess_count = cross_zone_slot_counts[index].saturating_sub(cross_zone_size as usize);
+            let reserved_count = (cross_zone_size.ceil() as usize).saturating_sub(cross_zone_slot_counts[index]);
             [
                 export_size.saturating_sub(export_count),
                 mesh_size.saturating_sub(used_count.saturating_sub(excess_count)),
-                mesh_size.saturating_sub(used_count),
+                mesh_size.saturating_sub(used_count).max(reserved_count),
             ]
         });
         if slot_counts[0][Route::Mesh as usize] > 0 {
