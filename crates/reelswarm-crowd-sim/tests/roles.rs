@@ -34,6 +34,28 @@ fn each_piece_enters_each_switch_about_once() {
 }
 
 #[test]
+fn uploads_across_a_congested_link_do_not_starve_the_members_of_a_desk_switch() {
+    let create_desk = |first| Switch {
+        uplink: create_link(14.0),
+        nodes: (first..first + 5).collect(),
+        buffer_ms: 3.0,
+        ..Switch::default()
+    };
+    let site = Site {
+        node_links: vec![create_link(14.0); 36],
+        switches: [1, 6, 11].map(create_desk).into(),
+        ..Site::default()
+    };
+    let report = simulate_site(site, 400.0);
+    assert!(report.fetches.values().all(|fetch| fetch.completion_s.is_some()));
+    let get_desk = |node: usize| (1..16).contains(&node).then(|| (node - 1) / 5);
+    let imports =
+        report.piece_counts.iter().filter(|(from, to, _)| get_desk(*to).is_some() && get_desk(*from) != get_desk(*to));
+    let copies = f64::from(imports.map(|(_, _, count)| count).sum::<u32>()) / f64::from(3 * report.piece_count);
+    assert!(copies < 1.25, "copies={copies}");
+}
+
+#[test]
 fn fast_fetchers_finish_early_and_the_slow_ones_keep_their_rate() {
     let is_fast = |node: usize| node.is_multiple_of(10);
     let node_links = (0..31).map(|node| create_link(if is_fast(node) { 10.0 } else { 1.0 })).collect();

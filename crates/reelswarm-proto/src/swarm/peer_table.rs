@@ -60,7 +60,9 @@ pub struct PeerTotals {
     pub senders: PeerMask,
     /// The peers that could claim more pieces than they have been offered.
     receivers: PeerMask,
-    /// Those of them that play a window of the file, and have no slot.
+    /// Those of them that are in other zones.
+    pub cross_zone_receivers: PeerMask,
+    /// Those that play a window of the file, and have no slot.
     pub waiting_players: PeerMask,
 }
 
@@ -140,8 +142,15 @@ impl PeerTable {
         self.id_prefixes.swap_remove(index);
         self.totals.add_summary(&self.summaries.swap_remove(index), -1);
         self.record_change(index);
-        let PeerTotals { senders, receivers, waiting_players, .. } = &mut self.totals;
-        for mask in [senders, receivers, waiting_players, &mut self.unsummarized_peers, &mut self.changed_peers] {
+        let PeerTotals { senders, receivers, cross_zone_receivers, waiting_players, .. } = &mut self.totals;
+        for mask in [
+            senders,
+            receivers,
+            cross_zone_receivers,
+            waiting_players,
+            &mut self.unsummarized_peers,
+            &mut self.changed_peers,
+        ] {
             mask.set_bit(self.summaries.len(), false);
         }
         self.peers.swap_remove(index)
@@ -214,6 +223,7 @@ impl PeerTable {
         self.totals.add_summary(&summary, 1);
         self.totals.senders.set_bit(index, !peer.received_offers.is_empty());
         self.totals.receivers.set_bit(index, peer.count_unoffered_pieces() > 0);
+        self.totals.cross_zone_receivers.set_bit(index, peer.is_in_other_zone && peer.count_unoffered_pieces() > 0);
         let is_waiting = peer.is_playing() && peer.is_reader() && peer.count_upload_slots() == 0;
         self.totals.waiting_players.set_bit(index, is_waiting && peer.count_unoffered_pieces() > 0);
         self.slot_expiry_time = self.slot_expiry_time.min(slot_expiry_time);
@@ -269,6 +279,7 @@ mod tests {
             totals.cross_zone_slot_counts[1] += if peer.is_in_other_zone { slot_count } else { 0 };
             totals.senders.set_bit(index, !peer.received_offers.is_empty());
             totals.receivers.set_bit(index, peer.useful_pieces.len() > 0);
+            totals.cross_zone_receivers.set_bit(index, peer.is_in_other_zone && peer.useful_pieces.len() > 0);
         }
         totals
     }

@@ -271,21 +271,25 @@ impl Exchange {
         if self.is_upload_paused(context) {
             return FreeCounts::default();
         }
-        let PeerTotals { slot_counts, cross_zone_slot_counts, .. } = *self.peers.compute_totals(now);
+        let PeerTotals { slot_counts, cross_zone_slot_counts, cross_zone_receivers, .. } =
+            *self.peers.compute_totals(now);
         let [export_size, mesh_size] =
             [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
         let cross_zone_size = CROSS_ZONE_SHARE * mesh_size as f64;
-        let [preferred_counts, mut deferred_counts] = [0, 1].map(|index| {
+        let [mut preferred_counts, mut deferred_counts] = [0, 1].map(|index| {
             let [export_count, mesh_count] = slot_counts[index];
             let used_count = mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize);
             let excess_count = cross_zone_slot_counts[index].saturating_sub(cross_zone_size as usize);
-            let reserved_count = (cross_zone_size.ceil() as usize).saturating_sub(cross_zone_slot_counts[index]);
             [
                 export_size.saturating_sub(export_count),
                 mesh_size.saturating_sub(used_count.saturating_sub(excess_count)),
-                mesh_size.saturating_sub(used_count).max(reserved_count),
+                mesh_size.saturating_sub(used_count),
             ]
         });
+        if !cross_zone_receivers.is_empty() {
+            let reserved_count = (cross_zone_size.ceil() as usize).saturating_sub(cross_zone_slot_counts[0]);
+            preferred_counts[CROSS_ZONE_INDEX] = preferred_counts[CROSS_ZONE_INDEX].max(reserved_count);
+        }
         if slot_counts[0][Route::Mesh as usize] > 0 {
             let [export_count, _, mesh_count] = &mut deferred_counts;
             *export_count = (*export_count).min(*mesh_count);

@@ -263,10 +263,19 @@ mod tests {
         DeviceId::from_bytes(std::array::from_fn(|index| (node >> (index % 2 * 8)) as u8))
     }
 
+    fn learn_zones(zones: Vec<ZoneId>, seed: u64, compute_latency: impl Fn(usize, usize) -> f64) -> Vec<ZoneId> {
+        run_rounds(zones, Profile { is_starved: true, ..Profile::UNKNOWN }, seed, compute_latency)
+    }
+
     /// Runs eight rounds. In each, a node gets pieces from its probes and from 12 random nodes of its zone. Every
     /// second node is an importer, with two further senders anywhere.
     /// `compute_latency` takes the receiver and the sender, and each sample is up to 1.7 times higher or lower.
-    fn learn_zones(mut zones: Vec<ZoneId>, seed: u64, compute_latency: impl Fn(usize, usize) -> f64) -> Vec<ZoneId> {
+    fn run_rounds(
+        mut zones: Vec<ZoneId>,
+        profile: Profile,
+        seed: u64,
+        compute_latency: impl Fn(usize, usize) -> f64,
+    ) -> Vec<ZoneId> {
         let (mut learner, mut rng) = (ZoneLearner::default(), StdRng::seed_from_u64(seed));
         let nodes = BTreeMap::from_iter((0..zones.len()).map(|node| (to_device(node), node)));
         let mut probes = Vec::<[usize; 2]>::new();
@@ -283,7 +292,7 @@ mod tests {
                 }));
                 learner.record_report(to_device(receiver), &samples);
             }
-            let create_profile = |node: usize| Profile { zone: zones[node], is_starved: true, ..Profile::UNKNOWN };
+            let create_profile = |node: usize| Profile { zone: zones[node], ..profile };
             let profiles = nodes.iter().map(|(device, node)| (*device, create_profile(*node))).collect();
             let round = learner.run_round(&profiles, &mut rng, now);
             round.moves.into_iter().for_each(|(device, zone)| zones[nodes[&device]] = zone);
@@ -318,6 +327,29 @@ mod tests {
     #[test]
     fn zone_of_two_switches_is_split() {
         check_zones(&[ZoneId(7); 32], |node| node / 16);
+    }
+
+    #[test]
+    fn zone_of_four_switches_is_split_although_its_nodes_keep_up() {
+        for seed in 0..SEED_COUNT {
+            let compute_latency = |receiver: usize, sender: usize| if receiver / 10 == sender / 10 { 1.0 } else { 8.0 };
+            let zones = run_rounds(vec![ZoneId(7); 40], Profile::UNKNOWN, seed, compute_latency);
+            let is_mixed = |node: usize| (0..40).any(|other| other / 10 != node / 10 && zones[other] == zones[node]);
+            assert!((0..40).all(|node| zones[node] == ZoneId::REST || !is_mixed(node)), "seed={seed} zones={zones:?}");
+        }
+    }
+
+    #[test]
+    fn uncongested_switches_beside_congested_ones_are_not_merged() {
+        let get_delay = |node: usize| if node < 10 { 0.0 } else { 4.0 };
+        let compute_latency = |receiver: usize, sender: usize| {
+            1.0 + if receiver / 5 == sender / 5 { 0.0 } else { get_delay(receiver) + get_delay(sender) }
+        };
+        let initial_zones = Vec::from_iter((0..40).map(|node| ZoneId(1 + node / 5)));
+        for seed in 0..SEED_COUNT {
+            let zones = learn_zones(initial_zones.clone(), seed, compute_latency);
+            assert_ne!(zones[0], zones[5], "seed={seed}");
+        }
     }
 
     #[test]
