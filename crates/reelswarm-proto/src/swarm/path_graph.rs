@@ -19,8 +19,8 @@ const OUTSIDE_QUANTILE: f32 = 0.7;
 /// The delay terms fit this quantile, since some outside paths of an incomplete cluster cross no link.
 const FIT_QUANTILE: f32 = 0.6;
 const FIT_PASS_COUNT: usize = 2;
-/// A sum of two noisy terms can be near zero, which must not outweigh the other direction.
-const MIN_DISCOUNT: f32 = -1.0;
+/// A term has the noise of the paths that it fits, so a discount is relative to at least this part of their latency.
+const MIN_SCALE_FRACTION: f32 = 0.6;
 const MIN_OUTSIDE_PATH_COUNT: usize = 3;
 /// A node without a cluster could have this quantile of its paths on all of them.
 const BASELINE_QUANTILE: f32 = 0.2;
@@ -179,13 +179,14 @@ impl Connection {
 
     /// Returns by how much these paths are faster than the `terms` of both clusters explain, beyond half of the noise.
     /// Beside congested clusters, any two others have a contrast, but no such discount.
-    fn compute_discount(&self, terms: [[Option<f32>; 2]; 2]) -> Option<f32> {
+    fn compute_discount(&self, clusters: [&Cluster; 2], terms: [[Option<f32>; 2]; 2]) -> Option<f32> {
         let mut discount = Mean::default();
         for (receiver, mean) in self.0.into_iter().enumerate() {
-            if let [Some(first), Some(second), Some(latency)] =
-                [terms[receiver][0], terms[1 - receiver][1], mean.get_value()]
-            {
-                discount.add_sample(((first + second).max(1.0).log2() - latency).max(MIN_DISCOUNT), mean.weight);
+            let (sender, latency) = (1 - receiver, mean.get_value());
+            if let [Some(first), Some(second), Some(latency)] = [terms[receiver][0], terms[sender][1], latency] {
+                let outside = clusters[receiver].outside[0]?.min(clusters[sender].outside[1]?);
+                let scale = (first + second).max(MIN_SCALE_FRACTION * outside.exp2());
+                discount.add_sample((scale / (scale - first - second + latency.exp2())).log2(), mean.weight);
             }
         }
         Some(discount.get_value()? - discount.compute_error() / 2.0)
@@ -239,7 +240,7 @@ fn merge_clusters(labels: &mut [usize], paths: &[Path]) {
             let excess = latency.get_value()? - inside.unwrap_or(f32::INFINITY);
             let contrast = connection.compute_contrast(pair);
             let is_proven = latency.weight >= pair[0].compute_required_weight(pair[1])
-                && connection.compute_discount(ends.map(|label| terms[label])) >= Some(MIN_MERGE_CONTRAST);
+                && connection.compute_discount(pair, ends.map(|label| terms[label])) >= Some(MIN_MERGE_CONTRAST);
             (is_proven && contrast > MIN_MERGE_CONTRAST && 2.0 * excess < contrast).then_some((contrast, ends))
         }));
         if merges.is_empty() {
