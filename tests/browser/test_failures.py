@@ -123,7 +123,7 @@ def test_refusals_use_the_terms_of_the_page(group: Group, page: Page) -> None:
     click_button(page, "New subscription…")
     replace_text(page, str(group.directory / "inbox"))
     (group.directory / "inbox").mkdir()
-    page.get_by_label("Sharer").fill("pass --force")
+    page.get_by_role("textbox", name="Sharer").fill("pass --force")
     press_keys(page, "Enter")
     expect(page.get_by_role("alert")).to_have_text('No member matches "pass --force"')
 

@@ -16,6 +16,7 @@ use crate::tasks::BackgroundTasks;
 const COUNTER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Selecting contacts takes time proportional to the group's size, so this much time per device separates two updates.
 const CONTACT_UPDATE_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(100);
+const CONTACT_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Contacts of each kind: in this site, with the storage role, and anywhere. If 90% of the devices are off, one of 32
 /// answers with probability 97%; otherwise this device waits until another one dials it.
 const STORED_CONTACT_COUNT: usize = 16;
@@ -67,19 +68,29 @@ async fn run_counter_checks(replica: ReplicaHandle) {
 
 async fn run_contact_updates(replica: ReplicaHandle, directory: DataDirectory) {
     let mut changes = replica.subscribe_changes();
-    while changes.changed().await.is_ok() {
-        update_contacts(&replica, &directory).await;
+    let mut has_failed = false;
+    while has_failed || changes.changed().await.is_ok() {
+        let result = write_contacts(&replica, &directory).await;
+        if let (Err(error), false) = (&result, has_failed) {
+            tracing::warn!(%error, "cannot update the contacts");
+        }
+        has_failed = result.is_err();
         let device_count = replica.read_log(|log| log.current_device_count());
-        sleep(CONTACT_UPDATE_INTERVAL_PER_DEVICE.mul_f64(device_count as f64)).await;
+        let interval = CONTACT_UPDATE_INTERVAL_PER_DEVICE.mul_f64(device_count as f64);
+        sleep(if has_failed { interval.max(CONTACT_RETRY_DELAY) } else { interval }).await;
+    }
+}
+
+pub(crate) async fn update_contacts(replica: &ReplicaHandle, directory: &DataDirectory) {
+    if let Err(error) = write_contacts(replica, directory).await {
+        tracing::warn!(%error, "cannot store the contacts for the next start");
     }
 }
 
 /// Rewrites the contacts file if the selection has changed.
-pub(crate) async fn update_contacts(replica: &ReplicaHandle, directory: &DataDirectory) {
+async fn write_contacts(replica: &ReplicaHandle, directory: &DataDirectory) -> Result<(), NodeError> {
     let (contacts, directory) = (select_contacts(replica), directory.clone());
-    if let Err(error) = run_blocking(move || save_contacts(&directory, &contacts)).await {
-        tracing::warn!(%error, "cannot update the contacts");
-    }
+    run_blocking(move || save_contacts(&directory, &contacts)).await
 }
 
 fn select_contacts(replica: &ReplicaHandle) -> EntryList {
