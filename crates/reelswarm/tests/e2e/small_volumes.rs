@@ -7,6 +7,8 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use serde_json::Value;
+
 use crate::harness::{MOUNT_NAMESPACE_LAUNCHER, Node, Workspace, wait_until};
 
 const MIB: usize = 1 << 20;
@@ -91,11 +93,13 @@ fn only_workstation_of_a_site_keeps_its_reserve_and_hands_pins_over() {
     let file_ids: Vec<_> =
         (0..10).map(|index| save_new_file(&workspace, &alice, &format!("{index}.mov"), 10 * MIB)).collect();
     // Each file is saved in its sharer's site, and reaches the other site at least 10 s later.
-    let pinned_bytes = wait_until(|| {
-        let pinned_bytes = carol.run_json(&["status"])["pinned_bytes"].as_u64().unwrap() as usize;
-        (pinned_bytes >= 70 * MIB).then_some(pinned_bytes).ok_or(format!("{pinned_bytes} bytes are pinned"))
-    });
-    assert_eq!(pinned_bytes, 70 * MIB);
+    let get_pinned_bytes = |status: &Value| status["pinned_bytes"].as_u64().unwrap() as usize;
+    carol.wait_for_json(&["status"], |status| get_pinned_bytes(status) >= 70 * MIB);
+    // The other three files become due within this time, and nothing reports that they do not fit.
+    for _ in 0..20 {
+        assert_eq!(get_pinned_bytes(&carol.run_json(&["status"])), 70 * MIB);
+        sleep(Duration::from_secs(1));
+    }
 
     fs::write(format!("{volume}/filler"), vec![1; get_free_bytes(&volume) - 5 * MIB]).unwrap();
     wait_until(|| (get_free_bytes(&volume) >= 20 * MIB).then_some(()).ok_or("the reserve is not free".to_owned()));
