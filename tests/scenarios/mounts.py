@@ -12,10 +12,10 @@ from steps import require
 
 
 @contextlib.contextmanager
-def mount_files(node, *options, mount_point=None):
+def mount_files(node, *options, mount_point=None, launcher=()):
     """Yields the mount point and the process. The mount is in the scenario's namespace, and never outlives it."""
     mount_point = mount_point or node.home + "/mount"
-    command = ["setpriv", "--pdeathsig=KILL", *node.command("--json", "mount", mount_point, *options)]
+    command = ["setpriv", "--pdeathsig=KILL", *launcher, *node.command("--json", "mount", mount_point, *options)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             reply = process.stdout.readline()
@@ -26,7 +26,7 @@ def mount_files(node, *options, mount_point=None):
 
 
 def list_mounts():
-    with open("/proc/self/mounts") as table:
+    with open("/proc/self/mounts", errors="replace") as table:
         return [line.split()[1] for line in table if line.startswith("reelswarm ")]
 
 

@@ -17,13 +17,13 @@ use reelswarm_node::api::Client;
 use reelswarm_node::api::mount_messages::OpenMountedFile;
 use reelswarm_node::{ErrorKind, NodeError};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::cache::{BLOCK_BYTES, BlockCache, BlockKey};
 use crate::download::{Download, RETRY_INTERVAL, SEQUENTIAL_BLOCK_COUNT, is_final_error};
 use crate::tree::{NodeId, Share};
 
-/// The longest wait for one block or one open. It covers a restart of the daemon, and the loss of a silent seeder.
+/// The longest wait for one open, or for the next bytes of a read. It covers a restart of the daemon, and the loss of a silent seeder.
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// The kernel repeats a failed read at once, which would double the timeout.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
@@ -103,34 +103,34 @@ impl Content {
     }
 
     async fn read_block(&self, share: &Arc<Share>, index: u64) -> Result<Bytes, NodeError> {
-        let (key, mut last_error) = ((share.node_id, index), None);
-        let read_attempts = async {
-            loop {
-                if let Some(download) = self.advance_run(share, index)? {
-                    let mut progress = download.progress.clone();
-                    let has_ended = progress.wait_for(|progress| {
-                        last_error.clone_from(&progress.error);
-                        index < progress.next_index
-                    });
-                    if has_ended.await.is_err()
-                        && let Some(error) = last_error.take_if(|error| is_final_error(error))
-                    {
-                        return Err(error);
-                    }
+        let (key, mut last_error, mut deadline) = ((share.node_id, index), None, Instant::now() + TIMEOUT);
+        while Instant::now() < deadline {
+            if let Some(download) = self.advance_run(share, index)? {
+                let mut progress = download.progress.clone();
+                let block_arrival = progress.wait_for(|progress| {
+                    last_error.clone_from(&progress.error);
+                    index < progress.next_index
+                });
+                let has_ended = timeout_at(deadline, block_arrival).await.map(|result| result.is_err());
+                if has_ended.is_err()
+                    && let Some(arrival_time) = progress.borrow().arrival_time
+                {
+                    // Beside a crowd, a block and those before it can take longer than `TIMEOUT`.
+                    deadline = deadline.max(arrival_time + TIMEOUT);
                 }
-                if let Some(block) = self.cache.read_block(key) {
-                    return Ok(block);
+                if let Some(error) = last_error.take_if(|error| has_ended == Ok(true) && is_final_error(error)) {
+                    return Err(error);
                 }
-                yield_now().await;
             }
-        };
-        let result = timeout(TIMEOUT, read_attempts).await;
-        result.unwrap_or_else(|_| {
-            let (error, mut failures) = (describe_timeout(last_error, "no seeder sends it"), self.failures.lock());
-            failures.retain(|_, (time, _)| time.elapsed() < FAILURE_LIFETIME);
-            failures.insert(key, (Instant::now(), error.clone()));
-            Err(error)
-        })
+            if let Some(block) = self.cache.read_block(key) {
+                return Ok(block);
+            }
+            yield_now().await;
+        }
+        let (error, mut failures) = (describe_timeout(last_error, "no seeder sends it"), self.failures.lock());
+        failures.retain(|_, (time, _)| time.elapsed() < FAILURE_LIFETIME);
+        failures.insert(key, (Instant::now(), error.clone()));
+        Err(error)
     }
 
     /// Moves the read-ahead for a read of the block at `index`. Returns the download to wait for, unless it is cached.

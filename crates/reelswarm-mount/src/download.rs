@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use reelswarm_node::api::Client;
 use reelswarm_node::api::mount_messages::ReadMountedFile;
 use reelswarm_node::{ErrorKind, NodeError};
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,6 +30,8 @@ pub struct Progress {
     pub next_index: u64,
     /// The failure of the latest request, unless a block has arrived since.
     pub error: Option<NodeError>,
+    /// Of the latest bytes, which may be a part of a block. Its change notifies nobody.
+    pub arrival_time: Option<Instant>,
 }
 
 /// Whether the same request would fail again.
@@ -56,7 +59,7 @@ struct Target {
 
 impl Download {
     pub fn start(client: Arc<Client>, cache: Arc<BlockCache>, share: Arc<Share>, run_start: u64, index: u64) -> Self {
-        let (progress_sender, progress) = watch::channel(Progress { next_index: index, error: None });
+        let (progress_sender, progress) = watch::channel(Progress { next_index: index, ..Progress::default() });
         let (target, target_receiver) = watch::channel(Target::default());
         let worker = Worker { client, cache, share, progress: progress_sender, target: target_receiver };
         let task = AbortOnDropHandle::new(tokio::spawn(worker.copy_blocks()));
@@ -126,7 +129,14 @@ impl Worker {
         let (offset, file) = (self.get_next_index() * BLOCK_BYTES, &self.share.file);
         let mut length = (end_index * BLOCK_BYTES).min(file.size_bytes) - offset;
         let request = ReadMountedFile { file_id: file.file_id, offset, length, is_sequential };
-        let mut body = pin!(StreamReader::new(self.client.open_stream(&request).await?));
+        let progress = self.progress.clone();
+        let chunks = self.client.open_stream(&request).await?.inspect_ok(|_| {
+            progress.send_if_modified(|progress| {
+                progress.arrival_time = Some(Instant::now());
+                false
+            });
+        });
+        let mut body = pin!(StreamReader::new(chunks));
         while length > 0 {
             if self.wait_for_target().await.is_none()
                 || self.cache.has_block((self.share.node_id, self.get_next_index()))
@@ -156,6 +166,6 @@ impl Worker {
     }
 
     fn advance_progress(&self) {
-        self.progress.send_modify(|progress| *progress = Progress { next_index: progress.next_index + 1, error: None });
+        self.progress.send_modify(|progress| (progress.next_index, progress.error) = (progress.next_index + 1, None));
     }
 }

@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::io::StreamReader;
 
-use crate::download::RETRY_INTERVAL;
+use crate::download::{RETRY_INTERVAL, is_final_error};
 use crate::volume::Volume;
 
 pub struct Feed {
@@ -36,10 +36,11 @@ impl Feed {
         loop {
             let Err(mut error) = self.apply_next_line(false).await else { continue };
             self = loop {
-                self.volume.report_warning(error.message);
-                if error.kind == ErrorKind::NotPermitted {
+                // A removed device may read nothing, and a daemon of an earlier release would report no retraction.
+                if is_final_error(&error) {
                     self.apply_changes(ReadableChanges::default(), true).await;
                 }
+                self.volume.report_warning(error.message);
                 sleep(RETRY_INTERVAL).await;
                 match Self::connect(&client, self.volume.clone(), self.notifier.clone()).await {
                     Ok(feed) => break feed,

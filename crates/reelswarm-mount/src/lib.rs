@@ -14,6 +14,7 @@ mod tree;
 mod volume;
 
 use std::convert::Infallible;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use std::{fs, io, path};
 use fuser::{Config, MountOption, Session, SessionUnmounter};
 use reelswarm_node::api::Client;
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
+pub use reelswarm_sys::is_hangup_ignored;
 use reelswarm_sys::{MOUNT_NAME, list_named_mounts};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::sleep;
@@ -50,6 +52,7 @@ pub struct MountOptions {
 /// Dropping it unmounts.
 pub struct Mount {
     mount_point: PathBuf,
+    device_number: Option<u64>,
     volume: Arc<Volume>,
     unmounter: SessionUnmounter,
     session: JoinHandle<io::Result<()>>,
@@ -86,7 +89,9 @@ impl Mount {
         tasks.spawn(feed.follow_changes(client, HAS_INVALIDATIONS.then(|| session.notifier())));
         tasks.spawn(fit_cache(cache));
         let unmounter = session.unmount_callable();
-        Ok(Self { mount_point, volume, unmounter, session: spawn_blocking(|| session.run()), _tasks: tasks })
+        let session = spawn_blocking(|| session.run());
+        let device_number = read_device_number(&mount_point);
+        Ok(Self { mount_point, device_number, volume, unmounter, session, _tasks: tasks })
     }
 
     pub fn mount_point(&self) -> &Path {
@@ -105,6 +110,10 @@ impl Mount {
 
     /// On Linux it succeeds while files are open. Their reads fail once this process has ended.
     pub fn unmount(&mut self) -> Result<(), NodeError> {
+        // After a lazy unmount, an open file keeps the session, and the path may have another mount.
+        if read_device_number(&self.mount_point).zip(self.device_number).is_some_and(|(actual, own)| actual != own) {
+            return Ok(());
+        }
         let result = self.unmounter.unmount();
         result.map_err(|error| NodeError::from_io(format!("cannot unmount {:?}", self.mount_point), error))
     }
@@ -114,6 +123,10 @@ impl Drop for Mount {
     fn drop(&mut self) {
         let _ = self.unmount();
     }
+}
+
+fn read_device_number(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|metadata| metadata.dev())
 }
 
 async fn fit_cache(cache: Arc<BlockCache>) -> Infallible {

@@ -23,11 +23,16 @@ const MARKER_NAMES: [&str; 2] = [".metadata_never_index", ".trackerignore"];
 pub struct Share {
     pub node_id: NodeId,
     pub file: ReadableFile,
-    /// The inodes of which the kernel may have cached pages. `None` once the share has left the tree.
+    /// The inodes of which the kernel may have cached pages or a listing. `None` once the share has left the tree.
     pub opened_inodes: Mutex<Option<BTreeSet<u64>>>,
 }
 
 impl Share {
+    /// Returns `None` if the share has ended.
+    pub fn record_open(&self, inode: u64) -> Option<()> {
+        self.opened_inodes.lock().as_mut().map(|inodes| _ = inodes.insert(inode))
+    }
+
     pub fn has_ended(&self) -> bool {
         self.opened_inodes.lock().is_none()
     }

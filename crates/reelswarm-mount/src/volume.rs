@@ -122,7 +122,11 @@ impl Volume {
     ) -> Result<(), Errno> {
         let (node_id, number) = split_inode(inode);
         let listing = match self.find_share(node_id) {
-            Some(share) => Some(self.load_listing(&share).await?),
+            Some(share) => {
+                let listing = self.load_listing(&share).await?;
+                share.record_open(inode.0).ok_or(Errno::ENOENT)?;
+                Some(listing)
+            }
             None => None,
         };
         let tree = self.tree.read();
@@ -175,8 +179,7 @@ impl Volume {
                 _ => Errno::EIO,
             });
         }
-        share.opened_inodes.lock().as_mut().ok_or(Errno::ENOENT)?.insert(inode.0);
-        Ok(())
+        share.record_open(inode.0).ok_or(Errno::ENOENT)
     }
 
     /// Returns fewer than `length` bytes only at the end of the file: the kernel would fill the rest with zeros.

@@ -8,9 +8,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
+use reelswarm_sys::{MOUNT_NAME, list_named_mounts};
+
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{Entry, EntryKind, MAX_DIRECTORY_ENTRY_COUNT, is_contained_target};
-use crate::private_files::check_item_not_private;
+use crate::private_files::{check_apart_from_mounts, check_item_not_private};
 use crate::system_names::{is_excluded_name, is_system_path};
 
 /// What a scan does with a symbolic link whose target may be outside the directory.
@@ -49,13 +51,19 @@ pub fn scan_whole_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Re
 }
 
 /// As [`scan_tree`]. `summarize` also gets the path of each item, and whether that is the target of a followed link.
-/// Fails if the tree has a private item of a data directory.
+/// Fails if the tree has a private item of a data directory, or an item of a `reelswarm mount`.
 pub(crate) fn scan_source<T>(
     root: &Path,
     link_policy: LinkPolicy,
     mut summarize: impl FnMut(&Path, &Metadata, bool) -> T,
 ) -> Result<Vec<(Entry, T)>> {
+    let mount_points = list_named_mounts(MOUNT_NAME);
+    check_apart_from_mounts(root, &mount_points)?;
     scan_entries(root, link_policy, is_excluded_name, |path, metadata, is_followed| {
+        // The listing is sent before any file is opened, so the mount's refusal of an open would not protect the names.
+        if is_followed {
+            check_apart_from_mounts(path, &mount_points)?;
+        }
         check_item_not_private(path).map(|()| summarize(path, metadata, is_followed))
     })
 }

@@ -266,6 +266,16 @@ fn set_socket_option(socket: impl AsFd, level: libc::c_int, option: libc::c_int,
     check_status(unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, (&raw const value).cast(), 4) })
 }
 
+/// Whether this process ignores `SIGHUP`, as it does under `nohup`.
+#[allow(unsafe_code)]
+pub fn is_hangup_ignored() -> bool {
+    // SAFETY: zeros are a valid `sigaction`. Without a new action, the call only writes the current one to `action`.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &raw mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 fn check_status(status: libc::c_int) -> io::Result<()> {
     if status == -1 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }

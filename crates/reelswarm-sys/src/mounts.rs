@@ -1,5 +1,7 @@
 //! Finds the mount point of a path.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -29,7 +31,7 @@ pub fn read_mount_table(table_path: &str) -> Vec<PathBuf> {
 
 /// Returns the mount points whose source is `source_name`. Only Linux has any.
 pub fn list_named_mounts(source_name: &str) -> Vec<PathBuf> {
-    select_mount_points("/proc/self/mounts", |source| source == source_name)
+    select_mount_points("/proc/self/mounts", |source| source == source_name.as_bytes())
 }
 
 /// Whether `id`, which FUSE reports for a request, is that of this process or, on Linux, of one of its threads.
@@ -37,13 +39,30 @@ pub fn is_own_thread(id: u32) -> bool {
     id == std::process::id() || Path::new(&format!("/proc/self/task/{id}")).exists()
 }
 
-fn select_mount_points(table_path: &str, is_source_selected: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+fn select_mount_points(table_path: &str, is_source_selected: impl Fn(&[u8]) -> bool) -> Vec<PathBuf> {
     let content = fs::read(table_path).unwrap_or_default();
-    let text = String::from_utf8_lossy(&content);
-    let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
-    let rows = lines.map(str::split_ascii_whitespace);
-    let mount_points = rows.filter_map(|mut row| is_source_selected(row.next()?).then(|| row.next())?);
-    mount_points.map(|mount_point| mount_point.replace("\\040", " ").into()).collect()
+    let select_mount_point = |line: &[u8]| {
+        let mut fields = line.split(|byte| matches!(byte, b' ' | b'\t')).filter(|field| !field.is_empty());
+        fields.next().filter(|source| !source.starts_with(b"#") && is_source_selected(source))?;
+        fields.next().map(decode_path)
+    };
+    content.split(|byte| *byte == b'\n').filter_map(select_mount_point).collect()
+}
+
+/// A table has a space, a tab, a newline and a backslash as octal escapes, and any other byte unchanged.
+fn decode_path(mut field: &[u8]) -> PathBuf {
+    let mut bytes = Vec::new();
+    loop {
+        let byte;
+        (byte, field) = match field {
+            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', rest @ ..] => {
+                ((high - b'0') << 6 | (middle - b'0') << 3 | (low - b'0'), rest)
+            }
+            [byte, rest @ ..] => (*byte, rest),
+            [] => return OsString::from_vec(bytes).into(),
+        };
+        bytes.push(byte);
+    }
 }
 
 /// Whether a volume is mounted at the canonical `mount_point`.

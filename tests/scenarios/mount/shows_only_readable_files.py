@@ -83,7 +83,14 @@ def run_scenario(world):
         os.mkdir(links := world.dir + "/links")
         os.rename(link_path, links + "/link.mov")
         result = ben.cli("share", links, "--follow-links")
-        world.expect(result[0] and "Permission denied" in result[2], "a link gives the daemon no access", result)
+        world.expect(result[0] and "is a mount" in result[2], "a link into the mount is refused", result)
+        # The table of mounts does not show what is below an overlay, so only the mount can refuse this open.
+        os.mkdir(overlay := world.dir + "/overlay")
+        lib.sh(f"mount -t overlay overlay -o lowerdir={ben_mount}:{links} {overlay}")
+        result = ben.cli("share", f"{overlay}/{secret_file}")
+        is_refused = result[0] and "Permission denied" in result[2]
+        world.expect(is_refused and lib.sha(f"{overlay}/{secret_file}"), "the daemon has no access", result)
+        lib.sh(f"umount {overlay}")
 
         item_path, clip_path = card_path + "/clips/a.mxf", f"{ben_mount}/{public_files[-1]}"
         descriptors = {path: open_cached_file(path) for path in (secret_path, item_path, cut_path, clip_path)}

@@ -61,7 +61,6 @@ impl Source {
     pub fn open_with_policy(path: impl AsRef<Path>, link_policy: LinkPolicy) -> Result<Self> {
         let path = fs::canonicalize(&path).add_context("open", path.as_ref())?;
         crate::check_not_private(&path)?;
-        crate::private_files::check_no_mount(|mount_point| mount_point.starts_with(&path))?;
         // Check the type before opening: opening a device can have side effects.
         let metadata = fs::metadata(&path).add_context("inspect", &path)?;
         let mut warnings = Warnings::default();

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use futures_util::future::select_all;
-use reelswarm_mount::{Mount, MountOptions};
+use reelswarm_mount::{Mount, MountOptions, is_hangup_ignored};
 use reelswarm_node::{DataDirectory, NodeError, config};
 use serde_json::json;
 use tokio::runtime::Builder;
@@ -46,8 +46,9 @@ pub fn run_mount(
     let runtime = Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build();
     let runtime = runtime.map_err(NodeError::other)?;
     let result = runtime.block_on(async {
-        let signals = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
-        let mut signals = signals.into_iter().collect::<io::Result<Vec<_>>>().map_err(NodeError::other)?;
+        let hangup = (!is_hangup_ignored()).then(SignalKind::hangup);
+        let signals = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup).map(signal);
+        let mut signals = signals.collect::<io::Result<Vec<_>>>().map_err(NodeError::other)?;
         let mut stop_signal = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
         let mut mount = tokio::select! {
             _ = &mut stop_signal => return Ok(()),
