@@ -78,10 +78,33 @@ On an idle machine the same code fills a gigabit link. [Performance](../docs/per
 
 Seed 1 ran before the two later steps of the first table. The author of the mount also wrote these checks.
 
+## An independent test
+
+A tester who wrote none of the mount found no wrong byte, and these bugs. Each script in `tests/scenarios/mount` failed before its fix.
+
+| Bug | Cause | Fix | Script |
+|---|---|---|---|
+| `share --follow-links` published a project's names to the whole group | Only the open of a file was refused, and the listing is sent before that | Each followed link is compared with the mount points | `gives_no_name_to_another_audience` |
+| Any share did so if the mount point had a backslash, a tab or invalid UTF-8. A killed mount there could not be replaced | Only `\040` in the table of mounts was decoded | All octal escapes are, as bytes | The same |
+| An open directory kept its names after a retraction | Only the inodes of files were invalidated | Listed directories are too | The same |
+| After a rollback of the daemon, retracted names and open files stayed for good | The feed's unknown route counted as a restart | Every final error empties the mount | `outlives_a_replaced_daemon` |
+| A read failed while its pieces arrived | The 30 s were for a whole block and those before it | They start again with any bytes | `slow_read_does_not_time_out` |
+| A seek beside a crowd failed | The read-ahead of a run that had been read within 500 ms stayed, and was served first | A read that has waited 2 s ends such runs | `seek_is_not_starved_by_read_ahead` |
+| `nohup` had no effect, and the end of a lazily unmounted process removed its successor | The handler replaced `SIG_IGN`, and `fuser` unmounts by path | The inherited action and the device number are checked | `ends_only_its_own_mount` |
+
+The seek was found beside four fetchers on links of 16 Mbit/s, where the mount gets about 60 kB/s, or 1/32. The timeout was the first guess at its cause, and that fix changed nothing
+there: 2 MB arrived during the failed read, but not its own pieces. Two reads of 500 kB now take 8 and 18 s (debug build, one run).
+
+The refusal of links hid the mount's refusal of the daemon's own opens from `shows_only_readable_files`, which now reaches that through an overlay.
+
+Nothing failed with files of `62e5c46` and `8964bde`, a restored or re-initialised daemon, a full volume, colliding and imitating names, unconfirmed files, a removal from a project, `adopt`, `discard`, `restore`,
+or a mapping of a retracted file. The ffmpeg scenario needs 30 CPU seconds, and took 35 s on one core. Its limit is 400 s, and a restart of its daemon takes 1.1 s of the mount's 30.
+
 ## What remains
 
 - macOS has never run. macFUSE accepts no invalidations, so there the mount uses direct I/O, and its entries expire after a second. There is no NFS backend for macOS before 27.
-- The cache gives way only by the free space that it sees. The ledger can refuse a fetch that would fit without it.
+- The cache gives way only by the free space that it sees. The ledger can refuse a fetch that would fit without it: `xfail_cache_gives_way_to_a_fetch`.
+- The daemon sends whole pieces, so a read still fails if one piece takes 30 s.
 - A file that is still being sealed is not shown, because its share can fail.
 - A walk of the whole mount downloads the listing of every shared directory.
 - A retraction is noticed within five times the daemon's scan of the catalog. A `Grant` or a change of membership makes that scan unwrap every key again.

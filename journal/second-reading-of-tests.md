@@ -105,5 +105,6 @@ A tester who wrote none of them read each change of an existing assertion, oracl
 | The year's `SurplusPin` | Allows one pin in a second site if all storage pins are in one | **Weaker by that pin,** which the policy now places on purpose |
 | The bound of `saved`; the fault test's sessions | The best replica may be in any site; `Popen` replaces `setsid` | Stricter; as strict |
 | The crowd simulator's slow site links; the relay test's lagging fetcher | A limit on the mean of three seeds; a delay of 300 ms instead of 100 | **Weaker:** one seed may exceed the limit, and a smaller lag is no longer covered |
+| `mount/shows_only_readable_files` | A followed link into a mount is now refused before any open, so `Permission denied` is expected through an overlay instead | No second reading. Both refusals are checked |
 | `only_workstation_of_a_site_keeps_its_reserve_and_hands_pins_over` (`a066c0b5`) | Expected 30 to 70 MiB of pins after the last `saved`; then waited for 70 MiB and compared that sample | **Was weaker:** the lower bound is stricter, but the upper one was checked while three files were still due, so an eighth pin in the reserve would pass. The second reader added 20 s in which the pins must stay at 70 MiB. That addition has had no other reader |
 | `restarted_daemon_serves_more_seeded_files_than_its_descriptor_limit` (`a066c0b5`) | Waits until the fetcher has pinned all 2,000 files, before both daemons must become idle | **Stricter in state, weaker in time.** The pins are now required, and a pause before them no longer counts as idle, so a busy loop still fails. But the work may take 11 timeouts of 90 s instead of one, and no test bounds its speed. With a debug build at a load average of 30 or more, the whole test took 240 s |

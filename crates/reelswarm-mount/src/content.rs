@@ -6,6 +6,7 @@
 //! Invariant: a read returns all of its range, or an error.
 
 use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -35,6 +36,8 @@ const MAX_SKIPPED_BLOCK_COUNT: u64 = 16;
 const MAX_BACKGROUND_COUNT: usize = 8;
 /// A read elsewhere in the share ends a run that has had no read for this long, so that a seek gets the whole link.
 const ABANDONED_RUN_AGE: Duration = Duration::from_millis(500);
+/// A read that has waited this long ends such runs too.
+const STALL_DURATION: Duration = Duration::from_secs(2);
 
 struct Run {
     share_id: NodeId,
@@ -45,6 +48,11 @@ struct Run {
 impl Run {
     fn is_awaited(&self) -> bool {
         Arc::strong_count(&self.download) > 1
+    }
+
+    /// Whether it yields to a read elsewhere in the share `share_id`.
+    fn is_abandoned(&self, share_id: NodeId) -> bool {
+        self.share_id == share_id && !self.is_awaited() && self.read_time.elapsed() > ABANDONED_RUN_AGE
     }
 }
 
@@ -111,7 +119,11 @@ impl Content {
                     last_error.clone_from(&progress.error);
                     index < progress.next_index
                 });
-                let has_ended = timeout_at(deadline, block_arrival).await.map(|result| result.is_err());
+                let has_ended = tokio::select! {
+                    biased;
+                    result = timeout_at(deadline, block_arrival) => result.map(|result| result.is_err()),
+                    never = self.end_runs_during_stall(share.node_id) => match never {},
+                };
                 if has_ended.is_err()
                     && let Some(arrival_time) = progress.borrow().arrival_time
                 {
@@ -131,6 +143,14 @@ impl Content {
         failures.retain(|_, (time, _)| time.elapsed() < FAILURE_LIFETIME);
         failures.insert(key, (Instant::now(), error.clone()));
         Err(error)
+    }
+
+    /// The daemon may serve the read-ahead of an earlier run of the share first, which on a slow link exceeds `TIMEOUT`.
+    async fn end_runs_during_stall(&self, share_id: NodeId) -> Infallible {
+        loop {
+            sleep(STALL_DURATION).await;
+            self.runs.lock().retain(|run| !run.is_abandoned(share_id));
+        }
     }
 
     /// Moves the read-ahead for a read of the block at `index`. Returns the download to wait for, unless it is cached.
@@ -156,9 +176,7 @@ impl Content {
             Some(run_index) => runs.remove(run_index).expect("`run_index` is in range").download,
             None => match self.start_download(share, index, is_cached) {
                 Some(download) => {
-                    let is_abandoned =
-                        |run: &Run| run.share_id == share_id && run.read_time.elapsed() > ABANDONED_RUN_AGE;
-                    runs.retain(|run| run.is_awaited() || !is_abandoned(run));
+                    runs.retain(|run| !run.is_abandoned(share_id));
                     download.into()
                 }
                 None => return Ok(None),
