@@ -61,7 +61,10 @@ fn has_rsync_name(path: &Path) -> bool {
 /// Inspects the file `path`, or every file below the directory `path`.
 pub fn inspect_export(path: &Path) -> Result<ExportState> {
     let root = fs::canonicalize(path).add_context("open", path)?;
-    if reelswarm_sys::has_visible_writer(&root).add_context("list the writers of", path)? {
+    // The search reads every descriptor of the machine, which takes longer than the sealing of a small file.
+    let probe_lease = || open_for_reading(&root).and_then(|file| reelswarm_sys::probe_lease(&file));
+    let has_no_writer = root.is_file() && probe_lease().is_ok_and(|outcome| outcome == LeaseOutcome::Granted);
+    if !has_no_writer && reelswarm_sys::has_visible_writer(&root).add_context("list the writers of", path)? {
         return Ok(ExportState::OpenForWriting);
     }
     let file_paths =
