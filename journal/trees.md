@@ -52,6 +52,23 @@ A directory whose name is taken becomes `NAME_directory`. A counter alone would 
   The first fix also held any export with the size and the second of such a file; that test now applies only to times that exFAT may have rounded.
 - A directory without search permission hid its subdirectories from the first listing, and their old files were shared after a `chmod`.
 
+## Bugs that a second reader found
+
+Each has a scenario that failed before its fix.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| An outsider's watch on a file server shared a project's files with the group | It looked for the mark only on the item and above it. The directories that a job creates have none, and are items of a flat watch, or of a recursive one if they have frames | It also looks inside the item |
+| The same, for an output with the name and the size of a deleted file | An item with the layout of its record was never tested for being an output | Every change is tested. `touch` releases an item by making it newer than each output |
+| The same, for the files of a delivered directory | A later file below its name was written into it, which erased its mark. It could also add a frame of one render to another | A delivered directory is not a parent, like the output of an unfinished job. Restoring its mtime was rejected, since the staging directory erases it for the whole fetch |
+| A sequence took along a private or retracted file | `contract_1.png` counted as a frame. After a move, the records of files were compared only with the fingerprint of the whole directory | Only a sequence above 100 frames is exempt, and each file of a directory is tested for a move |
+| An export on a volume that had returned was held | An unmount between the check of the volume and the listing made the watch record the bare mount point. Flat watches had this race too | A review requires the mount point that the check has found |
+
+Two remain as known issues. A marker file or an extended attribute would outlast a `.DS_Store`, but would become a part of the output and of its later shares.
+
+No fault appeared with names that differ in case or normalization, on ext4 and exFAT, nor with two sharers of one path, a restore of both sides,
+an unmounted output volume, or a subscriber that runs `8964bde`.
+
 ## Results
 
 [The figures](../docs/performance-log.md#a-tree) are of single runs on an overloaded host. With one share for the tree, delta transfer already saved the network. What a subscriber saves is the second tree on its drive, and the sharer its reads.
@@ -64,4 +81,5 @@ Two thirds of the sharer's samples were in the kernel, with path lookups and the
 - A watch starts one share at a time, and searches all processes for writers each time. One search for a batch of items would shorten a first delivery.
 - `retract --prefix`, for the old paths of a renamed directory.
 - A subscription does not remember the volumes that are mounted inside its directory.
-- Nothing has run on a volume that ignores case, or on a file server.
+- Nothing has run on a file server.
+- exFAT through FUSE answers a directory name with `:` or `?` with `ENOENT`, so its job is retried instead of failing.

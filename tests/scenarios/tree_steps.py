@@ -38,3 +38,7 @@ def export_marker(node, directory, name):
 
 def is_queue_idle(node):
     return all(job["state"] == "completed" for job in node.get("jobs")["jobs"])
+
+
+def list_visible_names(node):
+    return sorted(file["name"] for file in node.get("files")["files"] if "project" not in file)

@@ -12,11 +12,7 @@ import sys
 
 import lib
 from steps import get_waiting_reason, require, run_command, write_file
-from tree_steps import export_marker, is_queue_idle, read_tree, write_frames
-
-
-def list_visible_names(node):
-    return sorted(file["name"] for file in node.get("files")["files"] if "project" not in file)
+from tree_steps import export_marker, is_queue_idle, list_visible_names, read_tree, write_frames
 
 
 def run_scenario(world):

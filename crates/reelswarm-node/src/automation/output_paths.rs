@@ -1,11 +1,12 @@
 //! Chooses the directory of each output of a subscription. It creates nothing: the job does that.
 //!
 //! Invariant: a path has only visible components below the rule's directory, and none of its existing directories is a
-//! symbolic link or a data directory.
+//! symbolic link, a data directory or an output.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use reelswarm_store::check_not_private;
@@ -14,7 +15,7 @@ use crate::blocking::run_blocking;
 use crate::config::Subscription;
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{NameAllocator, derive_output_name, split_share_path};
+use crate::jobs::{NameAllocator, decode_output_time, derive_output_name, is_output_time, split_share_path};
 use crate::text::fold_text;
 
 /// The deeper directories of a name become a part of the output's own name.
@@ -98,8 +99,12 @@ impl<'a> OutputPaths<'a> {
                 .any(|other| other.parent() == Some(parent) && fold_name(other) == name);
         }
         let path = path.to_owned();
-        let is_usable =
-            move || path.symlink_metadata().is_ok_and(|item| item.is_dir()) && check_not_private(&path).is_ok();
+        let is_usable = move || {
+            // A further file would mix two shares, and erase the mark by which a watch recognizes the first one.
+            let is_output = |item: &fs::Metadata| item.modified().is_ok_and(|time| has_output_mark(&path, time));
+            path.symlink_metadata().is_ok_and(|item| item.is_dir() && !is_output(&item))
+                && check_not_private(&path).is_ok()
+        };
         tokio::task::spawn_blocking(is_usable).await.unwrap_or(true)
     }
 
@@ -132,6 +137,12 @@ impl<'a> OutputPaths<'a> {
         }
         self.pending_paths.insert(path);
     }
+}
+
+/// Whether a subscription has given the item `path` its mtime `modified_at`.
+pub(super) fn has_output_mark(path: &Path, modified_at: SystemTime) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    decode_output_time(modified_at).is_some_and(|milliseconds| is_output_time(&name, milliseconds))
 }
 
 async fn list_directory_names(directory: PathBuf) -> Result<Vec<String>, NodeError> {

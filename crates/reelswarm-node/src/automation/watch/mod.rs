@@ -8,6 +8,7 @@ mod listing_time;
 mod marker;
 mod migration;
 mod observation;
+mod outputs;
 mod pause;
 mod recognition;
 mod schedule;
@@ -51,6 +52,7 @@ use crate::blocking::run_blocking;
 use crate::config::Watch;
 use crate::data_directory::{check_volume, describe_io_error};
 use crate::error::NodeError;
+use crate::local_path::LocalPath;
 use crate::replica::Freshness;
 
 /// Items that have left the directory are remembered up to this count, so that they are not shared again if they return.
@@ -139,9 +141,9 @@ impl Rule for Watch {
         loop {
             watcher.record_outcomes(MAX_SEALING_COUNT).await?;
             watcher.wait_for_audience().await?;
-            watcher.follow_log_until(context.wait_for_volume()).await?;
+            let (mount_point, _) = watcher.follow_log_until(context.wait_for_volume()).await?;
             watcher.check_not_paused().await?;
-            watcher.poll_items().await?;
+            watcher.poll_items(&mount_point).await?;
             if watcher.state.retract_premature_shares(&context.environment).await? {
                 watcher.save_state().await?;
             }
@@ -252,12 +254,15 @@ struct Watcher<'a> {
 
 impl Watcher<'_> {
     /// Keeps `known_numbers` current, so that the next run does not take this run's other shares for a restore.
-    async fn follow_log_until(&mut self, condition: impl Future<Output: Send> + Send) -> Result<(), NodeError> {
+    async fn follow_log_until<T: Send>(&mut self, condition: impl Future<Output = T> + Send) -> Result<T, NodeError> {
         let mut condition = pin!(condition);
-        while timeout(MAX_POLL_INTERVAL, &mut condition).await.is_err() {
+        loop {
+            let result = timeout(MAX_POLL_INTERVAL, &mut condition).await;
             self.reconcile_with_log().await?;
+            if let Ok(output) = result {
+                return Ok(output);
+            }
         }
-        self.reconcile_with_log().await
     }
 
     async fn reconcile_with_log(&mut self) -> Result<(), NodeError> {
@@ -269,8 +274,8 @@ impl Watcher<'_> {
     }
 
     /// Inspects the items that are new or not handled yet, and a part of the others.
-    async fn poll_items(&mut self) -> Result<(), NodeError> {
-        let Some(mut paths) = self.list_new_items().await? else { return Ok(()) };
+    async fn poll_items(&mut self, mount_point: &LocalPath) -> Result<(), NodeError> {
+        let Some(mut paths) = self.list_new_items(mount_point).await? else { return Ok(()) };
         let unsettled = self.observations.iter().filter(|(_, observation)| !observation.is_settled);
         paths.extend(unsettled.map(|(path, _)| path.clone()));
         paths.extend(self.schedule.select_rescans(&self.observations, Observation::count_files, Instant::now()));
@@ -301,8 +306,9 @@ impl Watcher<'_> {
         Ok(())
     }
 
-    /// Lists the directory if that is due, and returns the items without an observation. `None` if it is being replaced.
-    async fn list_new_items(&mut self) -> Result<Option<BTreeSet<PathBuf>>, NodeError> {
+    /// Lists the directory if that is due, and returns the items without an observation. `None` if it is being replaced,
+    /// or its volume has left `mount_point`.
+    async fn list_new_items(&mut self, mount_point: &LocalPath) -> Result<Option<BTreeSet<PathBuf>>, NodeError> {
         if self.needs_review(&DirectoryIdentity::read(&self.rule.directory).await?) {
             // The record of an outcome must not replace one that the review has made.
             self.record_outcomes(0).await?;
@@ -322,6 +328,12 @@ impl Watcher<'_> {
             None => (DirectoryIdentity::read(&self.rule.directory).await?, self.rule.list_items().await?),
         };
         if self.needs_review(&directory) && self.state.sealing_intents.is_empty() {
+            // After a review of the bare mount point, the volume would count as another one when it returns.
+            if directory.mount_point != *mount_point
+                || DirectoryIdentity::read(&self.rule.directory).await? != directory
+            {
+                return Ok(None);
+            }
             self.review_items(directory, &paths).await?;
         }
         if !self.is_directory_unchanged().await {

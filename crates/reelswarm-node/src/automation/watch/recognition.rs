@@ -3,11 +3,10 @@
 //! A share cannot be recalled, so an item about which the evidence is incomplete is held until the user changes it.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use reelswarm_crypto::{Digest, FileId, ShareKind};
+use reelswarm_crypto::{Digest, FileId};
 use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_store::{Fingerprint, compute_content_digest};
 use tokio::time::timeout;
@@ -15,14 +14,8 @@ use tokio::time::timeout;
 use super::Watcher;
 use super::directory::{DirectoryIdentity, DirectoryMatch};
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
-use crate::automation::index_scan::map_index;
-use crate::catalog::{CatalogFile, find_file};
 use crate::error::NodeError;
-use crate::jobs::{decode_output_time, derive_output_name, has_share_timestamp, is_output_time, split_share_path};
 
-/// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
-const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
-const EXFAT_TIME_RESOLUTION_NANOSECONDS: i64 = 10_000_000;
 /// A watch waits this long for a holder of a share with which it compares a directory.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
 /// The watch shares nothing during that comparison, so it abandons a slower one.
@@ -154,12 +147,19 @@ impl Watcher<'_> {
                     recorded.layout == fingerprint.layout && recorded.modified_at < fingerprint.modified_at
                 })
         });
-        match self.compare_with_record(path, fingerprint).await? {
-            None if !is_released => match self.check_rollback(path, fingerprint).await? {
-                Some(reason) => Ok(Some(ItemStatus::Held(reason))),
-                None => Ok(self.classify_move(path, fingerprint).await),
-            },
-            status => Ok(status),
+        if let Some(status) = self.compare_with_record(path, fingerprint).await? {
+            return Ok(Some(status));
+        }
+        // A new output of the same size also advances the mtime, but only `touch` makes it later than that of each output.
+        let output_time = self.find_latest_output_time(path).await?;
+        if output_time.is_some_and(|time| !is_released || time >= fingerprint.modified_at) {
+            return Ok(Some(ItemStatus::Held(HoldReason::SubscriptionOutput)));
+        } else if is_released {
+            return Ok(None);
+        }
+        match self.check_rollback(path, fingerprint).await? {
+            Some(reason) => Ok(Some(ItemStatus::Held(reason))),
+            None => self.classify_move(path, fingerprint).await,
         }
     }
 
@@ -248,7 +248,6 @@ impl Watcher<'_> {
             Some(ItemRecord { fingerprint: Some(recorded), .. }) if fingerprint.has_replaced_volume(&recorded) => {
                 hold(HoldReason::OtherVolume)
             }
-            _ if self.is_in_subscription_output(path, fingerprint).await? => hold(HoldReason::SubscriptionOutput),
             _ => Ok(None),
         }
     }
@@ -267,63 +266,6 @@ impl Watcher<'_> {
         let max_duration =
             LISTING_TIMEOUT + Duration::from_secs(fingerprint.size_bytes / MIN_COMPARISON_BYTES_PER_SECOND);
         matches!(timeout(max_duration, comparison).await, Ok(Ok(_)))
-    }
-
-    /// The files inside a delivered directory keep the mtimes of their source, so only that directory shows what they are.
-    async fn is_in_subscription_output(&mut self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
-        for ancestor in path.ancestors().take(self.rule.get_item_name(path).iter().count()) {
-            if self.is_subscription_output(ancestor, (ancestor == path).then_some(fingerprint.size_bytes)).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Another machine can subscribe into the directory, and would fetch each share of its own output again. An output
-    /// has the time of its share as its mtime, and either the name of the share or that time in its name. A
-    /// retraction erases both from the log, and then only the fraction of the mtime shows the output.
-    async fn is_subscription_output(&mut self, path: &Path, size_bytes: Option<u64>) -> Result<bool, NodeError> {
-        let get_seconds = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-        let Ok(metadata) = tokio::fs::metadata(path).await else { return Ok(false) };
-        let modified_at = metadata.modified().map_err(NodeError::other)?;
-        let files = self.list_files_shared_near(get_seconds(modified_at)).await?;
-        let replica = &self.context.environment.replica;
-        let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), replica.device_id());
-        let has_size = |file: &CatalogFile| file.kind == ShareKind::Directory || Some(file.size_bytes) == size_bytes;
-        // A renamed copy of a listed file's output is an export. A directory has no size that would show its source.
-        let is_listed_file = |file: &CatalogFile| file.kind == ShareKind::File && has_size(file);
-        let is_marked = decode_output_time(modified_at).is_some_and(|milliseconds| is_output_time(&name, milliseconds));
-        // The name of a project's file can be unknown here, and its copy is not for another audience either.
-        let is_project_file = |file: &CatalogFile| is_listed_file(file) && file.project_id.is_some();
-        if is_marked && (!files.iter().any(is_listed_file) || files.iter().any(is_project_file)) {
-            return Ok(true);
-        }
-        // exFAT drops the mark, which leaves only the size and the time to compare with an unreadable file.
-        let is_rounded = metadata.mtime_nsec() % EXFAT_TIME_RESOLUTION_NANOSECONDS == 0;
-        let has_name = |file: &CatalogFile| {
-            [&file.name, split_share_path(&file.name).1].into_iter().any(|other| derive_output_name(other) == name)
-        };
-        let is_source = |file: &CatalogFile| {
-            has_size(file)
-                && (has_share_timestamp(&name, file.shared_at_unix_seconds)
-                    || (file.file_id.device() != own_id && has_name(file))
-                    || (is_rounded && file.is_unreadable() && is_listed_file(file)))
-        };
-        Ok(files.iter().any(is_source))
-    }
-
-    /// Scans the index once for each poll, whose items were all listed before that.
-    async fn list_files_shared_near(&mut self, unix_seconds: u64) -> Result<Vec<CatalogFile>, NodeError> {
-        let replica = &self.context.environment.replica;
-        let share_times = match self.share_times.take() {
-            Some(share_times) => share_times,
-            None => map_index(replica, |file| Some((file.shared_at_unix_seconds, file.file_id))).await?,
-        };
-        let (first, last) =
-            (unix_seconds.saturating_sub(MAX_OUTPUT_TIME_ERROR_SECONDS), unix_seconds + MAX_OUTPUT_TIME_ERROR_SECONDS);
-        let near_files = (self.share_times.insert(share_times).range((first, FileId::from_bytes([0; _]))..))
-            .take_while(|(seconds, _)| *seconds <= last);
-        Ok(replica.read_replica(|replica| near_files.filter_map(|(_, file_id)| find_file(replica, *file_id)).collect()))
     }
 
     pub(super) async fn hash_item(&self, path: &Path) -> Result<Digest, NodeError> {

@@ -176,8 +176,10 @@ impl Watcher<'_> {
             let is_unchanged = self.rule.inspect_item(&path).await.is_ok_and(|actual| actual == intent.fingerprint);
             share.digest = digest.filter(|_| is_unchanged);
         }
+        if let Some(content_keys) = self.content_keys.as_mut().filter(|_| share.is_some()) {
+            content_keys.insert((intent.fingerprint.content, self.rule.build_item_key(&path)));
+        }
         self.state.record_share(catalog, intent, share);
-        self.content_keys = None;
         match self.observations.get_mut(&*path) {
             Some(observation) => observation.record_attempt(error.clone(), error.is_some()),
             // The new record does not show that the item is absent.

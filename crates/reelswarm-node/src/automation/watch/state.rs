@@ -119,8 +119,9 @@ pub(super) enum HoldReason {
     PossibleCopy,
     RepeatedContent,
     SubscriptionOutput,
-    /// Only a recursive watch has it, so an earlier release never reads it.
+    /// Only a recursive watch has this and the next one, so an earlier release never reads them.
     Moved,
+    MovedPrivateFile,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -159,6 +160,11 @@ impl ItemRecord {
         if let ItemStatus::Shared(share) = &self.status { Some(share) } else { None }
     }
 
+    /// Whether the watch has not shared this state of the item, or the user has retracted it.
+    pub fn is_private(&self, replica: &ReplicaHandle) -> bool {
+        self.get_share().is_none_or(|share| replica.read_log(|log| log.get_file_state(share.file_id).is_retracted()))
+    }
+
     fn get_version(&self) -> Option<EarlierVersion> {
         let Fingerprint { layout, content, .. } = *self.fingerprint.as_ref()?;
         let (file_id, digest) = self.get_share().map(|share| (share.file_id, share.digest)).unzip();
@@ -192,6 +198,7 @@ impl HoldReason {
             Self::RepeatedContent => "it equals an earlier state that was retracted, replaced or never shared",
             Self::SubscriptionOutput => "it is the output of a subscription",
             Self::Moved => "it has only moved within the tree",
+            Self::MovedPrivateFile => "one of its files was private or retracted under another path",
         }
     }
 }

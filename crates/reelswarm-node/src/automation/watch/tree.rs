@@ -93,6 +93,12 @@ impl Entries {
         self.sequences.iter().flatten().chain(&self.other_files)
     }
 
+    /// Omits the frames of the sequences that can only be shared with their directory.
+    fn iter_separate_files(&self) -> impl Iterator<Item = &PathBuf> {
+        let short_sequences = self.sequences.iter().filter(|frames| frames.len() <= MAX_SEPARATE_FRAME_COUNT);
+        short_sequences.flatten().chain(&self.other_files)
+    }
+
     /// Whether the directory has mostly frames, and is shared as a whole. A short sequence does not take along a clip, or
     /// a file that `has_record` as an item of its own.
     fn is_sequence(&self, has_record: impl Fn(&PathBuf) -> bool) -> bool {
@@ -153,10 +159,7 @@ impl Tree {
     pub fn list_items(&mut self, rule: &Watch, state: &WatchState, replica: &ReplicaHandle) -> BTreeSet<PathBuf> {
         let get_record = |path: &PathBuf| state.items.get(&rule.build_item_key(path));
         let has_record = |path: &PathBuf| get_record(path).is_some_and(|record| !record.was_absent);
-        let is_private = |path: &PathBuf| {
-            let is_retracted = |file_id| replica.read_log(|log| log.get_file_state(file_id).is_retracted());
-            get_record(path).is_some_and(|record| record.get_share().is_none_or(|share| is_retracted(share.file_id)))
-        };
+        let is_private = |path: &PathBuf| get_record(path).is_some_and(|record| record.is_private(replica));
         let (mut paths, mut sequence_path) = (BTreeSet::new(), None);
         // The order of the map puts a directory directly before its descendants.
         for (path, listing) in &mut self.listings {
@@ -167,7 +170,7 @@ impl Tree {
                 Ok(entries) => {
                     listing.is_item = *path != *rule.directory
                         && entries.is_sequence(has_record)
-                        && (has_record(path) || !entries.other_files.iter().any(is_private));
+                        && (has_record(path) || !entries.iter_separate_files().any(is_private));
                     let is_match = |path: &&PathBuf| rule.is_name_match(rule.get_item_name(path));
                     if listing.is_item {
                         sequence_path = Some(path);

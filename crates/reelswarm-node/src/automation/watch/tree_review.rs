@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use reelswarm_crypto::Digest;
 use reelswarm_log::MAX_FILE_NAME_BYTES;
 use reelswarm_media::HISTORY_DIRECTORY_NAME;
 use reelswarm_store::Fingerprint;
@@ -137,12 +138,36 @@ impl Watcher<'_> {
         Ok(())
     }
 
-    /// Returns the status of the item `path` if another item of the tree had its last name, sizes and mtimes, and no
-    /// longer has. Renaming a directory would otherwise share all that is below it.
-    pub(super) async fn classify_move(&mut self, path: &Path, fingerprint: &Fingerprint) -> Option<ItemStatus> {
+    /// Holds the item `path` if it has moved, or if it is a directory into which a private or retracted file has moved.
+    /// Renaming a directory would otherwise share all that is below it.
+    pub(super) async fn classify_move(
+        &mut self,
+        path: &Path,
+        fingerprint: &Fingerprint,
+    ) -> Result<Option<ItemStatus>, NodeError> {
         if !self.rule.recursive {
-            return None;
+            return Ok(None);
+        } else if !self.list_earlier_keys(path, fingerprint.content).await.is_empty() {
+            return Ok(Some(ItemStatus::Held(HoldReason::Moved)));
         }
+        let entries = self.tree.listings.get(path).and_then(|listing| listing.entries.as_ref().ok());
+        let file_paths = Vec::from_iter(entries.iter().flat_map(|entries| entries.iter_files()).cloned());
+        for (file_path, fingerprint) in self.rule.inspect_items(file_paths).await? {
+            let content = fingerprint?.content;
+            let keys = self.list_earlier_keys(&file_path, content).await;
+            let is_public = |record: &ItemRecord| {
+                record.fingerprint.as_ref().is_some_and(|recorded| recorded.content == content)
+                    && !record.is_private(&self.context.environment.replica)
+            };
+            if !keys.iter().all(|key| self.state.items.get(key).is_some_and(is_public)) {
+                return Ok(Some(ItemStatus::Held(HoldReason::MovedPrivateFile)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the keys of the other items that had the last name, sizes and mtimes of `path`, and no longer have.
+    async fn list_earlier_keys(&mut self, path: &Path, content: Digest) -> Vec<String> {
         let WatchState { items, earlier_versions, .. } = &self.state;
         let content_keys = self.content_keys.get_or_insert_with(|| {
             let latest =
@@ -152,15 +177,15 @@ impl Watcher<'_> {
                 .flat_map(|(key, versions)| versions.iter().map(|version| (version.content, key.clone())));
             latest.chain(earlier).collect()
         });
-        let (content, own_key) = (fingerprint.content, self.rule.build_item_key(path));
+        let (own_key, mut keys) = (self.rule.build_item_key(path), Vec::new());
         let matches = content_keys.range((content, String::new())..).take_while(|(other, _)| *other == content);
         for key in matches.map(|(_, key)| key).filter(|key| **key != own_key) {
             let source = self.rule.inspect_item(&self.rule.directory.join(decode_key(key))).await;
             if !source.is_ok_and(|source| source.content == content) {
-                return Some(ItemStatus::Held(HoldReason::Moved));
+                keys.push(key.clone());
             }
         }
-        None
+        keys
     }
 
     /// Whether `path` is still what the listing has shown. A link or a volume can have replaced a directory above it.
