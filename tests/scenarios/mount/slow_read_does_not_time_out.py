@@ -17,7 +17,7 @@ def run_scenario(world):
     file_id = share_path(world, ana, source_path)
     with mount_files(ben) as (mount_point, _):
         path = wait_for_path(mount_point, file_id, "cut.mov")
-        lib.sh("tc qdisc add dev v2 root tbf rate 32kbit burst 2kb limit 300kb")
+        lib.sh("tc qdisc add dev v2 root tbf rate 32kbit burst 2kb latency 2s")
         error_name = get_error_name(lambda: lib.sha(path))
         world.expect(not error_name and lib.sha(path) == lib.sha(source_path), "the slow read is intact", error_name)
 
