@@ -95,6 +95,9 @@ A tester who wrote none of the mount found no wrong byte, and these bugs. Each s
 The seek was found beside four fetchers on links of 16 Mbit/s, where the mount gets about 60 kB/s, or 1/32. The timeout was the first guess at its cause, and that fix changed nothing
 there: 2 MB arrived during the failed read, but not its own pieces. Two reads of 500 kB now take 8 and 18 s (debug build, one run).
 
+The script of the slow read first shaped the link to 32 kbit/s. With a queue of 2 s, two of eight runs got no piece for 30 s; that was not traced. With `lan_rate_limit`,
+the pieces of eight runs were at most 6 s apart, and the unfixed mount still fails.
+
 The refusal of links hid the mount's refusal of the daemon's own opens from `shows_only_readable_files`, which now reaches that through an overlay.
 
 Nothing failed with files of `62e5c46` and `8964bde`, a restored or re-initialised daemon, a full volume, colliding and imitating names, unconfirmed files, a removal from a project, `adopt`, `discard`, `restore`,
