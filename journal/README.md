@@ -120,4 +120,4 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## Bugs
 
 One file for each bug, with its cause, its fix and its test, by area:
-[admission](bugs/admission), [durability](bugs/durability), [keys](bugs/keys), [log](bugs/log), [mhl](bugs/mhl), [network](bugs/network), [operations](bugs/operations), [outputs](bugs/outputs), [playback](bugs/playback), [projects](bugs/projects), [readiness](bugs/readiness), [removal](bugs/removal), [restores](bugs/restores), [retention](bugs/retention), [subscriptions](bugs/subscriptions), [swarm](bugs/swarm), [versions](bugs/versions), [volumes](bugs/volumes), [watches](bugs/watches), [web-page](bugs/web-page).
+[admission](bugs/admission), [durability](bugs/durability), [keys](bugs/keys), [leavers](bugs/leavers), [log](bugs/log), [mhl](bugs/mhl), [network](bugs/network), [operations](bugs/operations), [outputs](bugs/outputs), [playback](bugs/playback), [projects](bugs/projects), [readiness](bugs/readiness), [removal](bugs/removal), [restores](bugs/restores), [retention](bugs/retention), [subscriptions](bugs/subscriptions), [swarm](bugs/swarm), [versions](bugs/versions), [volumes](bugs/volumes), [watches](bugs/watches), [web-page](bugs/web-page).

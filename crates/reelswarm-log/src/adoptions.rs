@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reelswarm_crypto::{DeviceId, FileId};
 
 use crate::decisions::Validity;
+use crate::version_link::VersionLink;
 use crate::{
     AuthorError, EntryKind, FileRef, FileState, Log, MemberId, RemovalTarget, Revoke, ShareExtension, VerifiedEntry,
     Wraps,
@@ -115,18 +116,50 @@ impl Log {
 
     /// Returns the file that an adoption of `original_id` replaces: the adoption of its nearest adopted ancestor.
     pub(crate) fn find_adopted_ancestor(&self, original_id: FileId) -> Result<Option<FileId>, AuthorError> {
-        let (link, sharer_id) = (self.get_version_link(original_id), self.get_member_id(original_id.device()));
-        // A discarded version is in no stack, but keeps its link.
-        let file_ids = self.files.resolve_reference(link.first_ref).chain(self.iter_linked_files(link.first_ref));
-        let adopted_versions = file_ids.filter(|id| self.get_member_id(id.device()) == sharer_id).filter_map(|id| {
-            let number = self.get_describing_entry(id)?.1.read_version_number().unwrap_or(1);
-            Some((number, id, self.iter_adoptions(id).next()?))
-        });
+        let (link, versions) = (self.get_version_link(original_id), self.list_original_versions(original_id));
+        let adopted_versions =
+            versions.into_iter().filter_map(|(number, id)| Some((number, id, self.iter_adoptions(id).next()?)));
         let adopted_versions = BTreeSet::from_iter(adopted_versions);
         if adopted_versions.last().is_some_and(|&(number, ..)| number > link.number()) {
             return Err(AuthorError::LaterVersionAdopted(original_id));
         }
         let ancestor = adopted_versions.into_iter().rfind(|&(number, id, _)| link.may_descend_from(number, id));
         Ok(ancestor.map(|(.., adoption_id)| adoption_id))
+    }
+
+    /// Whether `file_id` lacks an adoption, although an ancestor has one that no adoption of a later version follows.
+    pub fn is_missing_from_adopted_stack(&self, file_id: FileId) -> bool {
+        self.get_version_link(file_id).number() > 1
+            && self.get_file_state(file_id) == FileState::Live
+            && !self.is_share_lost(file_id)
+            && self.iter_adoptions(file_id).next().is_none()
+            && self.find_adopted_ancestor(file_id).is_ok_and(|adoption_id| adoption_id.is_some())
+    }
+
+    /// Returns a version that follows or forks from the original of `head_id`, or else an adoption of such a version.
+    /// `head_id` is the last of its own stack, which an interrupted or a concurrent `adopt` has then left incomplete.
+    pub fn find_later_original(&self, head_id: FileId) -> Option<FileId> {
+        let is_live =
+            |&file_id: &FileId| self.get_file_state(file_id) == FileState::Live && !self.is_share_lost(file_id);
+        self.iter_originals(head_id).find_map(|original_id| {
+            let versions = self.list_original_versions(original_id);
+            let &(head_number, _) = versions.iter().find(|&&(_, id)| id == original_id)?;
+            let later_versions =
+                versions.iter().rev().filter(|&&(number, id)| number >= head_number && id != original_id);
+            later_versions.flat_map(|&(_, id)| std::iter::once(id).chain(self.iter_adoptions(id))).find(is_live)
+        })
+    }
+
+    /// Returns the number and the ID of each version of `original_id`. A discarded one is in no stack, but keeps its link.
+    fn list_original_versions(&self, original_id: FileId) -> BTreeSet<(u32, FileId)> {
+        let read_link = |file_id| {
+            let (_, entry) = self.get_describing_entry(file_id)?;
+            Some(entry.read_version_link().unwrap_or_else(|| VersionLink::new_first(file_id)))
+        };
+        let Some(VersionLink { first_ref, .. }) = read_link(original_id) else { return BTreeSet::new() };
+        let sharer_id = self.get_member_id(original_id.device());
+        let file_ids = self.files.resolve_reference(first_ref).chain(self.iter_linked_files(first_ref));
+        let own_ids = file_ids.filter(|id| self.get_member_id(id.device()) == sharer_id);
+        own_ids.filter_map(|id| Some((read_link(id)?.number(), id))).collect()
     }
 }

@@ -102,6 +102,10 @@ pub enum AuthorError {
     LaterVersionAdopted(FileId),
     #[error("its latest version, file {0}, cannot be adopted")]
     LatestVersionRefused(FileId),
+    #[error("the whole group would get the key of file {0}; pass --everyone to adopt it")]
+    GroupAdoptionNotRequested(FileId),
+    #[error("only earlier versions of file {0} are adopted; adopt it too, or pass its ID to discard it")]
+    OnlyEarlierVersionAdopted(FileId),
     #[error("nothing was discarded, because the adoption {0} is not saved yet; wait, or ask its sharer to retract it")]
     PendingAdoption(FileId),
     #[error("every holdings slot of this device is full; unseed some files")]

@@ -89,6 +89,7 @@ impl ReplicaError {
             Self::Author(
                 AuthorError::Invalid(_)
                 | AuthorError::AudienceRequired
+                | AuthorError::GroupAdoptionNotRequested(_)
                 | AuthorError::OtherAudience(_)
                 | AuthorError::DescriptionTooLong { .. },
             )

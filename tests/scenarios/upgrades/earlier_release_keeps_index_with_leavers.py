@@ -13,10 +13,6 @@ import lib
 from steps import fetch_file, require, run_command, share_file
 
 
-def has_one_index(nodes):
-    return len({node.get("status").get("index_digest") for node in nodes}) == 1
-
-
 def run_scenario(world):
     tested_binary, earlier_binary = world.binary, os.environ["REELSWARM_EARLIER_BINARY"]
     ana, dee = world.add("ana"), world.add("dee")
@@ -29,8 +25,7 @@ def run_scenario(world):
     run_command(ana, "remove", "ben", "--force")
     ben.stop()
     adoption_id = run_command(ana, "adopt", "--from", "ben", "--timeout", 60)["files"][0]["adoption_id"]
-    is_listed = lib.wait(lambda: adoption_id in cy.ids() and has_one_index([ana, cy, dee]), 60)
-    world.expect(is_listed, "both releases have the same index")
+    world.expect(world.converge() and adoption_id in cy.ids(), "both releases have the same index and list")
     world.binary = earlier_binary
     result, world.binary = fetch_file(world, cy, adoption_id), tested_binary
     world.expect(result[1] == digest, "the earlier release reads the adoption", result)
@@ -44,7 +39,7 @@ def run_scenario(world):
     run_command(ana, "discard", "--from", "ben")
     world.binary = earlier_binary
     require(cy.start(), "the earlier release did not become ready")
-    is_hidden = lib.wait(lambda: cy.ids() == {adoption_id} and has_one_index([ana, cy, dee]), 60)
+    is_hidden = world.converge() and cy.ids() == {adoption_id}
     world.expect(is_hidden and cy.has_copy(file_id), "after a rollback it hides the original, and keeps its copy")
 
 

@@ -48,6 +48,9 @@ pub struct LeaverFileSelector {
 pub struct AdoptFiles {
     #[serde(flatten)]
     pub selector: LeaverFileSelector,
+    /// Permits adoptions for the whole group where an audience is required.
+    #[serde(default)]
+    pub everyone: bool,
     /// Replies when the new shares are saved, instead of when they are sealed.
     #[serde(default)]
     pub should_wait: bool,

@@ -441,6 +441,7 @@ impl Subscriber<'_> {
                 self.state.is_handled(original_id)
                     || (self.rule.sharer.is_some() && !self.rule.include_existing)
                     || (find_file(replica, original_id).is_some_and(|file| is_fetchable(file.state) && filter(&file))
+                        && (self.state.project_id.is_none() || log.is_in_audience(audience, original_id.device()))
                         && replica.unwrap_file_key(original_id).is_ok())
             };
             if !self.rule.addressed && log.iter_originals(file_id).any(is_covered) {

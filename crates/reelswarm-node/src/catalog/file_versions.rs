@@ -29,6 +29,7 @@ impl FileVersions<'_> {
         let file_id = self.match_versions(selector)?[0];
         let stack = self.0.replica.read_log(|log| log.get_version_stack(file_id))?;
         let latest_id = stack.select_latest().ok().map(|version| version.file_id);
+        let latest_id = latest_id.filter(|&head_id| self.describe_later_original(head_id).is_none());
         let summarize = |version| self.0.replica.read_replica(|replica| summarize_version(replica, version, latest_id));
         Ok(stack.iter_versions().map(summarize).collect())
     }
@@ -191,7 +192,9 @@ impl FileVersions<'_> {
         let file_ids = self.match_versions(selector)?;
         match file_ids[..] {
             [file_id, ..] if is_latest => {
-                Ok(self.0.replica.read_replica(|replica| replica.select_latest_version(file_id))?)
+                let head_id = self.0.replica.read_replica(|replica| replica.select_latest_version(file_id))?;
+                let problem = self.describe_later_original(head_id);
+                problem.map_or(Ok(head_id), |message| Err(NodeError::new(ErrorKind::UnknownFile, message)))
             }
             [file_id] => Ok(file_id),
             _ => {
@@ -221,7 +224,7 @@ impl FileVersions<'_> {
         let stack = self.0.replica.read_log(|log| log.get_version_stack(file_id).ok())?;
         let version = stack.iter_versions().find(|version| version.file_id == file_id)?;
         let problem = match stack.select_latest() {
-            Ok(latest) if latest.file_id == file_id => return None,
+            Ok(latest) if latest.file_id == file_id => return self.describe_later_original(file_id),
             Ok(latest) => {
                 let name = self.0.get_file_name(latest.file_id).unwrap_or_default();
                 format!("a newer version exists: {name:?} ({})", abbreviate_id(latest.file_id))
@@ -232,6 +235,11 @@ impl FileVersions<'_> {
             Err(error) => error.to_string(),
         };
         Some(format!("{problem}; `reelswarm versions {}` lists the versions", abbreviate_id(file_id)))
+    }
+
+    fn describe_later_original(&self, head_id: FileId) -> Option<String> {
+        let later_id = self.0.replica.read_log(|log| log.find_later_original(head_id))?;
+        Some(format!("the adoption of this stack is incomplete; fetch the later version by its full ID: {later_id}"))
     }
 
     /// As [`Catalog::resolve_file`], but accepts several matches if all are in one stack. Returns at least one.

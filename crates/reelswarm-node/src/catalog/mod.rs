@@ -38,7 +38,7 @@ pub(crate) use self::project_files::{find_project_name, may_be_later_cut};
 pub use self::projects::ProjectSummary;
 pub(crate) use self::readable_files::ReadableFiles;
 pub use self::readable_files::{ReadableChanges, ReadableFile};
-pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
+pub(crate) use self::selector::{CandidateKind, has_id_prefix, is_candidate, select_candidate};
 pub use self::sharer_counts::SharerCount;
 pub(crate) use self::sharer_counts::count_by_sharer;
 pub use self::views::{FileSummary, MemberSummary, SeederSummary, VersionSummary};

@@ -74,6 +74,9 @@ pub(crate) fn may_be_later_cut(
     unreadable: &VerifiedEntry,
     matched: &VerifiedEntry,
 ) -> bool {
+    // An adoption has the time of its original, but another link and a later roster.
+    let original_id = matched.file_id().and_then(|file_id| log.iter_originals(file_id).last());
+    let matched = original_id.and_then(|file_id| log.get_describing_entry(file_id)).map_or(matched, |(_, entry)| entry);
     let (Some(project_id), Some(file), Some(matched_file)) =
         (matched.read_project_id(), unreadable.view_file(), matched.view_file())
     else {

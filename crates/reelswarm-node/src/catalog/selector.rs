@@ -14,7 +14,7 @@ pub(crate) struct CandidateKind {
     pub error_kind: ErrorKind,
 }
 
-pub(super) fn has_id_prefix(id: impl Display, selector: &str) -> bool {
+pub(crate) fn has_id_prefix(id: impl Display, selector: &str) -> bool {
     selector.len() >= MIN_ID_PREFIX_DIGITS && id.to_string().starts_with(&selector.to_ascii_lowercase())
 }
 

@@ -6,7 +6,7 @@ import { formatCount } from "./format.js";
 import { state } from "./state.js";
 import { createField, createHint, createSelect } from "./widgets.js";
 
-const EVERYONE = "everyone";
+export const EVERYONE = "everyone";
 const MAX_NAMED_MEMBER_COUNT = 8;
 
 export function describeMembers(members) {

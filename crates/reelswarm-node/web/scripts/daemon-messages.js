@@ -15,6 +15,8 @@ const REPLACEMENTS = [
   [/\bfile [0-9a-f]{152}/, "this file"],
   [/pass --force/, "select “Stolen or gone for good”"],
   [/pass --keep ID/, "select “Keep”"],
+  [/pass --everyone to adopt it/, "choose “All files” to adopt it"],
+  [/adopt it too, or pass its ID to discard it/, "adopt it too"],
   [/pass --project NAME, or --everyone for the whole group/, "choose one under “Share with”"],
   [/run `reelswarm watch` with the same options and --project NAME or --everyone/, "use “Choose audience…”"],
   [/(?:to run|with) `reelswarm project add`/, "in Members"],

@@ -51,6 +51,9 @@ struct SelectionArguments {
 pub struct AdoptArguments {
     #[command(flatten)]
     selection: SelectionArguments,
+    /// Also adopt the files that are in no project, for the whole group; needed after `reelswarm project require`
+    #[arg(long, conflicts_with = "project")]
+    everyone: bool,
     /// Return when the files are sealed; the daemon saves them
     #[arg(long)]
     no_wait: bool,
@@ -68,8 +71,8 @@ pub struct DiscardArguments {
 }
 
 pub async fn adopt_files(session: &Session, arguments: AdoptArguments) -> CommandResult {
-    let AdoptArguments { selection, no_wait, timeout } = arguments;
-    let build_request = |selector| AdoptFiles { selector, should_wait: !no_wait, timeout_seconds: timeout };
+    let AdoptArguments { selection, everyone, no_wait, timeout } = arguments;
+    let build_request = |selector| AdoptFiles { selector, everyone, should_wait: !no_wait, timeout_seconds: timeout };
     let preview = async |selector| Ok(session.client.send_request(build_request(selector)).await?.result);
     let build_question = |result: &LeaverFiles| {
         format!("Share {} as yours? The present members of each file's audience get its key.", describe_files(result))

@@ -47,7 +47,7 @@ pub enum ProjectCommand {
         #[arg(value_name = "MEMBER", required = true)]
         members: Vec<String>,
     },
-    /// Make `share` and `watch` need --project or --everyone, and pause the watches that have neither
+    /// Make `share`, `watch` and `adopt` need --project or --everyone, and pause the watches that have neither
     Require {
         /// Share with the whole group by default again
         #[arg(long)]

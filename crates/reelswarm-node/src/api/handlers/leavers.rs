@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use reelswarm_crypto::FileId;
-use reelswarm_log::{AdoptionPlan, AuthorError, MemberId, RemovalTarget};
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{AdoptionPlan, Audience, AuthorError, MemberId, RemovalTarget, ResolveError};
 use reelswarm_proto::replica::Replica;
 
 use super::projects::list_outdated_devices;
@@ -14,7 +14,10 @@ use crate::api::leaver_messages::{
 };
 use crate::api::messages::{Change, ListFiles};
 use crate::api::search::FileFilter;
-use crate::catalog::{CandidateKind, explain_error, find_file, find_project_name, name_devices, select_candidate};
+use crate::catalog::{
+    CandidateKind, explain_error, find_file, find_project_name, has_id_prefix, may_be_later_cut, name_devices,
+    select_candidate,
+};
 use crate::error::{ErrorKind, NodeError};
 use crate::sharing::ShareState;
 use crate::text::abbreviate_id;
@@ -73,6 +76,12 @@ async fn run_adoption(services: &Services, request: &AdoptFiles) -> Result<Leave
         }
     };
     services.replica.visit_items(&file_ids, plan_stack).await;
+    if !request.everyone && services.replica.read_log(|log| log.get_projects().is_audience_required()) {
+        let is_for_group =
+            |&id: &FileId| services.replica.read_log(|log| log.get_file_audience(id)) == Audience::Everyone;
+        let refused_ids = plan.stacks.extract_if(.., |stack| stack.iter().any(is_for_group)).flatten();
+        plan.refusals.extend(refused_ids.map(|file_id| (file_id, AuthorError::GroupAdoptionNotRequested(file_id))));
+    }
     let mut warnings = explain_refusals(services, selector, &file_ids, plan.refusals)?;
     let adopted_count = plan.adopted_ids.len();
     warnings.extend((adopted_count > 0).then(|| format!("files that are already adopted: {adopted_count}")));
@@ -152,6 +161,10 @@ pub async fn discard_files(services: &Services, request: DiscardFiles) -> Result
     }
     let (mut file_ids, mut refusals) = (Vec::from_iter(selected_ids), BTreeMap::new());
     let check_file = |replica: &Replica, file_id| {
+        // Its discard would make the adoption of an earlier cut the latest version.
+        if selector.files.is_empty() && replica.log().is_missing_from_adopted_stack(file_id) {
+            refusals.insert(file_id, AuthorError::OnlyEarlierVersionAdopted(file_id));
+        }
         refusals.extend(replica.get_author().check_discard(file_id).err().map(|error| (file_id, error)));
     };
     services.replica.visit_items(&file_ids, check_file).await;
@@ -177,8 +190,9 @@ async fn select_files(
     let max_shared_at = selector.older_than_seconds.map(|age| get_unix_seconds().saturating_sub(age.0.as_secs()));
     let (prefix, tag) = (selector.prefix.clone(), selector.tag.clone());
     let query = ListFiles { prefix, tag, max_shared_at, ..ListFiles::default() };
+    let sharer_ids = HashSet::from_iter(device_ids.iter().copied());
     let search = tokio::task::spawn_blocking(move || {
-        let filter = FileFilter::new(&query, Some(HashSet::from_iter(device_ids)), project_id);
+        let filter = FileFilter::new(&query, Some(sharer_ids), project_id);
         let files = catalog.search_stored_files(|file| filter.is_match(file)).into_summaries();
         BTreeMap::from_iter(files.map(|file| (file.file_id, file.private_name.unwrap_or(file.name))))
     });
@@ -190,7 +204,38 @@ async fn select_files(
         Ok(file_id) if names.contains_key(&file_id) => Ok(file_id),
         _ => select_candidate(names.iter().map(|(&id, name)| (id, Some(name.as_str()))), file, &MEMBER_FILES),
     };
-    Ok((member_id, selector.files.iter().map(resolve_file).collect::<Result<_, _>>()?))
+    let mut file_ids = BTreeSet::new();
+    for file in &selector.files {
+        let file_id = resolve_file(file)?;
+        if !has_id_prefix(file_id, file) && has_unreadable_later_cut(services, file_id, &device_ids).await {
+            return Err(ResolveError::UnreadableName { query: file.clone(), file_id }.into());
+        }
+        file_ids.insert(file_id);
+    }
+    Ok((member_id, file_ids))
+}
+
+/// Whether `device_ids` have shared a file that this device cannot read, and that may be a later cut than `file_id`.
+async fn has_unreadable_later_cut(services: &Services, file_id: FileId, device_ids: &BTreeSet<DeviceId>) -> bool {
+    let is_readable = |replica: &Replica, file_id| replica.unwrap_file_key(file_id).is_ok();
+    // A placeholder names only one file.
+    let other_ids = services.replica.read_replica(|replica| {
+        let device_ids = device_ids.iter().filter(|_| is_readable(replica, file_id));
+        Vec::from_iter(device_ids.flat_map(|&device_id| replica.log().list_device_files(device_id)))
+    });
+    let mut has_later_cut = false;
+    let check_file = |replica: &Replica, other_id| {
+        let log = replica.log();
+        if let Some(((state, other), (_, matched))) =
+            log.get_describing_entry(other_id).zip(log.get_describing_entry(file_id))
+        {
+            has_later_cut |= state.is_listed()
+                && may_be_later_cut(log, replica.device_id(), other, matched)
+                && !is_readable(replica, other_id);
+        }
+    };
+    services.replica.visit_items(&other_ids, check_file).await;
+    has_later_cut
 }
 
 /// The refusal of a named file fails the request. That of any other becomes a warning. `selected_ids` are sorted.

@@ -1,6 +1,7 @@
 // The removed members whose files are still listed, as a card of the Members view.
 
 import { postJson } from "../api.js";
+import { EVERYONE } from "../audience.js";
 import { openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
 import { capitalizeText, formatCount, formatSize } from "../format.js";
@@ -18,14 +19,14 @@ import {
   MAX_CARD_ROW_COUNT,
 } from "../widgets.js";
 
-export function renderLeaversCard(leavers, projects) {
+export function renderLeaversCard(leavers, { projects, is_audience_required }) {
   const renderLeaver = (leaver) =>
     createCardRow({
       key: leaver.member_id,
       title: leaver.name,
       details: createHint(`${describeFiles(leaver)} · ${leaver.adopted_file_count} adopted`),
       buttons: [
-        createButton("Adopt…", () => openAdoption(leaver, projects), { variant: "quiet" }),
+        createButton("Adopt…", () => openAdoption(leaver, projects, is_audience_required), { variant: "quiet" }),
         state.status.is_admin && createButton("Discard…", () => openDiscard(leaver, projects), { variant: "quiet" }),
       ],
     });
@@ -36,17 +37,26 @@ function describeFiles({ file_count, size_bytes }) {
   return `${formatCount(file_count, "file")} (${formatSize(size_bytes)})`;
 }
 
-/** Returns the `content` that shows a dry run of `route`, and `getSelector`, which names exactly the files that it shows. */
-function createPreview(route, leaver, projects, describeFile) {
+/**
+ * Returns the `content` that shows a dry run of `route`, and `getSelector`, which names exactly the files that it shows.
+ * With `isAudienceRequired`, the files of the whole group need a choice.
+ */
+function createPreview(route, leaver, projects, describeFile, isAudienceRequired = false) {
   const element = createElement("div", { role: "status" });
-  const options = [["", "All files"], ...projects.map(({ project_id, name }) => [project_id, `Project ${name}`])];
+  const options = [
+    ["", isAudienceRequired ? "Files in projects" : "All files"],
+    ...projects.map(({ project_id, name }) => [project_id, `Project ${name}`]),
+    ...(isAudienceRequired ? [[EVERYONE, "All files, also those for everyone in the group"]] : []),
+  ];
   const projectSelect = createSelect(options, { onchange: loadPreview });
+  const getAudience = () => (projectSelect.value === EVERYONE ? { everyone: true } : {});
   let fileIds = [];
 
   async function loadPreview() {
     const project = projectSelect.value;
     fileIds = [];
-    const request = { from: leaver.member_id, project: project || undefined, is_dry_run: true };
+    const filter = project && project !== EVERYONE ? { project } : getAudience();
+    const request = { from: leaver.member_id, ...filter, is_dry_run: true };
     const reply = await postJson(route, request).catch((error) => ({ files: [], warnings: [error.message] }));
     if (project !== projectSelect.value) return;
     fileIds = reply.files.map(({ file_id }) => file_id);
@@ -62,16 +72,16 @@ function createPreview(route, leaver, projects, describeFile) {
   function getSelector() {
     // An empty list would select every file.
     if (fileIds.length === 0) throw new Error("no file is selected");
-    return { from: leaver.member_id, files: fileIds };
+    return { from: leaver.member_id, files: fileIds, ...getAudience() };
   }
 
   loadPreview();
-  return { content: [projects.length > 0 && createField("Files", projectSelect), element], getSelector };
+  return { content: [options.length > 1 && createField("Files", projectSelect), element], getSelector };
 }
 
-function openAdoption(leaver, projects) {
+function openAdoption(leaver, projects, isAudienceRequired) {
   const describeAudience = ({ project }) => (project ? `project ${project}` : "the whole group");
-  const preview = createPreview("adopt", leaver, projects, describeAudience);
+  const preview = createPreview("adopt", leaver, projects, describeAudience, isAudienceRequired);
   openDialog({
     title: `Adopt the files of ${leaver.name}?`,
     content: [

@@ -84,7 +84,7 @@ function renderMembers() {
     renderRequestsCard(requests),
     renderUnconfirmedCard(),
     voidedFiles.length > 0 && createCard("Voided shares", createCardRows(voidedFiles, renderVoidedFile)),
-    renderLeaversCard(leavers, projectList.projects),
+    renderLeaversCard(leavers, projectList),
     renderProjectsCard(projectList, members),
     createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)),
     renderSitesCard(sites),
