@@ -1,11 +1,11 @@
-"""Records a history of three overlapping projects under faults, and checks it against M19 to M22. Needs root.
+"""Records a history of three overlapping projects under faults, and checks M14 and M19 to M22. Needs root.
 
 Usage, with tests/scenarios in PYTHONPATH: projects.py BINARY EARLIER_BINARY RUN_DIRECTORY SEED ROUND_COUNT
 
 It shares no code with `faulttest`. The rosters of alpha and beta change only between rounds, while every device
 listens, so the readers of their files are known exactly. That of gamma also changes during the faults. Each name, tag
 and content has a unique marker, and a device may show or store only those of the files that its member may read.
-Three rounds are the minimum, and each takes about 90 s.
+Three rounds are the minimum, and each takes about 90 s. The two rounds of `departures.py` follow them.
 """
 
 import contextlib
@@ -24,13 +24,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import lib
+from departures import NOT_PERMITTED, LeaverRound, WrapRound
 from steps import require, run_command
 
 PROJECTS = ["alpha", "beta", "gamma"]
 ROUND_SECONDS = 25
 MARKER_PATTERN = re.compile(rb"zq[ntc]\d{5}")
 REPORT_COMMANDS = "list devices audit events:--since:0:--no-wait at-risk doctor status jobs recover transfers metrics"
-NOT_PERMITTED = 5
 
 
 @dataclass
@@ -322,9 +322,9 @@ class History:
             self.report_violation("a reinstated member gets the keys of its projects", owed_ids)
         self.wait_for_convergence()
 
-    def run_round(self, index, admins):
+    def run_round(self, index, admins, extension=None):
         world, rng = self.world, self.rng
-        if index % 3 == 2:
+        if index % 3 == 2 and not extension:
             self.reject_stolen_admin(f"thief{index}", admins[0])
         for project in ["alpha", "beta"]:
             for member in rng.sample(["cy", "dee", "eve", "ida"], 2):
@@ -334,6 +334,8 @@ class History:
         if index == 1:
             run_command(admins[1], "project", "require")
             self.is_required = True
+        if extension:
+            extension.change_rosters()
         self.wait_for_convergence()
         self.read_rosters(admins[0])
         # The backups have this round's rosters. The scenario `restored_device_keeps_later_audience` covers older ones.
@@ -344,6 +346,7 @@ class History:
             node.start()
         tasks = [(self.run_load, node) for node in world.live()] + [(self.change_gamma, node) for node in admins]
         tasks.append((self.run_exports, world.nodes[2]))
+        tasks += extension.list_tasks() if extension else []
         threads = [threading.Thread(target=task, args=(node, random.Random(rng.random()))) for task, node in tasks]
         self.stop_event.clear()
         for thread in threads:
@@ -361,6 +364,8 @@ class History:
         self.wait_for_convergence()
         time.sleep(4)
         self.wait_for_convergence()
+        if extension:
+            extension.finish_round()
         # The watch may share an export of an earlier round only now.
         self.files = world.nodes[2].get("files")["files"]
         for source in [source for source in self.sources if not source.file_id]:
@@ -384,7 +389,7 @@ def run_scenario(world):
         history.add_node(name)
     for name in ["gus", "ida"]:
         history.add_node(name, history.earlier_binary)
-    # hal, fay and gus are never in a project.
+    # hal and gus are never in a project, and fay only in the last two rounds.
     for project, members in zip(PROJECTS, ["ana ben cy ida", "ben dee eve", "ana cy dee"], strict=True):
         run_command(hal, "project", "create", project)
         run_command(hal, "project", "add", project, *members.split())
@@ -395,8 +400,12 @@ def run_scenario(world):
     for node, options in zip(world.nodes[4:9], [["--project", "alpha"], [], ["--addressed"], [], []], strict=True):
         os.mkdir(node.home + "/inbox")
         run_command(node, "subscribe", node.home + "/inbox", *options)
-    for index in range(int(sys.argv[5])):
+    round_count = int(sys.argv[5])
+    for index in range(round_count):
         history.run_round(index, [ana, hal])
+    history.run_round(round_count, [ana, hal], leaver_round := LeaverRound(history))
+    leaver_round.check_hire()
+    history.run_round(round_count + 1, [ana, hal], WrapRound(history))
     history.counts["project_file"] = sum(bool(source.project and source.file_id) for source in history.sources)
     history.counts["permitted_marker"] = sum(map(len, history.texts.values()))
     world.say(json.dumps(dict(sorted(history.counts.items()))))
@@ -408,6 +417,10 @@ def run_scenario(world):
         "watch_share",
         "rejection",
         "unconfirmed_removal",
+        "adoption",
+        "discard_under_faults",
+        "file_before_acceptance",
+        "wrapped_file",
     ]:
         world.expect(history.counts[name], f"the history has a case of {name}", history.counts[name])
 
