@@ -35,9 +35,10 @@ impl World {
         let Some(original_id) = self.choose_leaver_file(machine_index).filter(|_| has_room) else { return };
         let original = &self.oracle.files[&original_id];
         let name = original.private_name.clone().unwrap_or_else(|| original.description.name.clone());
+        let log = self.machines[machine_index].get_replica().log();
         let continuation = Continuation::BeginShare {
             description: FileDescription { name, ..original.description.clone() }.into(),
-            replaced_id: None,
+            replaced_id: self.find_adopted_ancestor(original_id, log, |_| true),
             original_id: Some(original_id),
             audience: original.audience,
             key_recipients: BTreeSet::new(),
@@ -65,11 +66,27 @@ impl World {
     }
 
     /// Returns the file that the adoption of `original_id` by `member_id`, which `log` has, should replace. Another member's
-    /// adoption of an ancestor can arrive between the signing of that offer and the completion of its command.
-    pub fn derive_adopted_ancestor(&self, original_id: FileId, member_id: MemberId, log: &Log) -> Option<FileId> {
-        let is_own = |file_id: &FileId| self.oracle.files[file_id].sharer == member_id;
+    /// adoption of an ancestor can arrive after the signing of that offer, so it counts only if it is `submitted_id`, the
+    /// result from before the command. The replica should then have refused.
+    pub fn derive_adopted_ancestor(
+        &self,
+        original_id: FileId,
+        member_id: MemberId,
+        submitted_id: Option<FileId>,
+        log: &Log,
+    ) -> Option<FileId> {
+        let is_known = |&id: &FileId| Some(id) == submitted_id || self.oracle.files[&id].sharer == member_id;
+        self.find_adopted_ancestor(original_id, log, is_known)
+    }
+
+    fn find_adopted_ancestor(
+        &self,
+        original_id: FileId,
+        log: &Log,
+        is_match: impl Fn(&FileId) -> bool,
+    ) -> Option<FileId> {
         let mut ancestor_ids = self.oracle.version_paths.get_path(original_id).iter().rev().skip(1);
-        ancestor_ids.find_map(|&id| self.iter_adoptions(id, log).find(is_own).filter(|_| log.get_file(id).is_some()))
+        ancestor_ids.find_map(|&id| self.iter_adoptions(id, log).find(&is_match).filter(|_| log.get_file(id).is_some()))
     }
 
     fn iter_adoptions(&self, original_id: FileId, log: &Log) -> impl Iterator<Item = FileId> {

@@ -279,7 +279,7 @@ impl World {
                     let log = machine.get_replica().log();
                     let copy_count = log.get_file(file_id).map(|file| file.description.copy_count);
                     description.copy_count = description.copy_count.min(copy_count.unwrap_or(u8::MAX));
-                    replaced_id = self.derive_adopted_ancestor(original_id, machine.device.member_id, log);
+                    replaced_id = self.derive_adopted_ancestor(original_id, machine.device.member_id, replaced_id, log);
                 }
                 let mut file = FileRecord::new(
                     file_id,
