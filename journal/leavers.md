@@ -68,6 +68,30 @@ The first scenario had a file with four copies in a group that the removal had r
 
 The author of the feature wrote all of these checks.
 
+## A second check
+
+A tester who wrote none of this took the promises from M14, M19 to M22, [the manual](../docs/leavers.md) and the guide, and followed the procedures for a leaver and a wrap.
+The author's tests passed although the following were wrong, because each tried one feature with a complete adoption.
+
+| Finding | State |
+|---|---|
+| [An interrupted adoption made an older cut the latest](bugs/leavers/partial-adoption-gives-older-cut.md) | Fixed |
+| [`adopt` gave a freelancer earlier files after `project require`](bugs/leavers/adoption-ignores-required-audience.md) | Fixed |
+| [A name selected an older cut, in two ways](bugs/leavers/names-select-older-cut.md) | Fixed |
+| [A project's subscription missed a file and its adoption](bugs/leavers/subscription-misses-adoption.md) | Fixed |
+| `discard` takes a file that a running `adopt` has not begun to seal. The manual had promised a refusal | Open. `discard` calls the file not adopted, and `restore` returns it. A fix has to publish the intention before the download |
+| `audit` shows a `restore` as a removal | Open |
+
+These held on real daemons: a new member with the leaver's name; an adoption of an adoption; an adopter that dies while it seals and is then removed; a discard by an admin who is then removed and rejected,
+with a later `restore`; `recover` inside and outside the project; and a rollback of the adopter to `8964bde`, which could neither replace nor reshare the project file, and did not run its project's watch.
+
+`tests/histories/departures.py` adds two rounds to the [independent history](projects.md#a-second-check). During the faults, a member is removed, six devices adopt its 18 files with short timeouts, and two admins
+discard each file at the first sign of its adoption. A hire's request is accepted by some sharers, and then the project is closed. Every device is upgraded for these rounds, and the faults still roll two of them back.
+
+| Seed, with the fixes, debug build | Faults in all five rounds | Adoptions read by exactly their audience | Discards during faults | `--latest` of an adoption: outputs; errors | Wrapped files | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 54 | 15 | 12 | 23; 6 | 77 | 0 |
+
 ## What remains
 
 - Files are adopted one after another, without overlap of a download and a seal. No release build and no file of full size has been timed.

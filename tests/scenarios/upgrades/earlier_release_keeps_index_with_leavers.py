@@ -15,7 +15,7 @@ from steps import fetch_file, require, run_command, share_file
 
 def run_scenario(world):
     tested_binary, earlier_binary = world.binary, os.environ["REELSWARM_EARLIER_BINARY"]
-    ana, dee = world.add("ana"), world.add("dee")
+    ana, _ = world.add("ana"), world.add("dee")
     world.binary = earlier_binary
     ben, cy = world.add("ben"), world.add("cy")
     require(world.converge(), "the group did not converge")
