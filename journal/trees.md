@@ -73,12 +73,24 @@ an unmounted output volume, or a subscriber that runs `8964bde`.
 
 [The figures](../docs/performance-log.md#a-tree) are of single runs on an overloaded host. With one share for the tree, delta transfer already saved the network. What a subscriber saves is the second tree on its drive, and the sharer its reads.
 The first delivery of many small clips is far slower than that of one directory, since each clip is a share of its own: 287 s against 5 s. An earlier run had 2,756 of the 3,000 when its timeout of 280 s ended.
-Two thirds of the sharer's samples were in the kernel, with path lookups and the listing of `/proc` prominent. The processor time after the delivery was not examined.
+Two thirds of the sharer's samples were in the kernel, with path lookups and the listing of `/proc` prominent.
+
+### The first delivery
+
+A watch starts one share at a time, and read every descriptor in `/proc` for each: about 4,700 on that host. In a profile of a release build with 600 clips (39 s), `readlink` and
+`getdents64` were a fifth of the 69 s that all processes used. A granted lease already proves that a file has no writer on this machine, so the search is now skipped for such a file.
+The table that recognizes moves was also rebuilt after each share, and is now extended.
+
+With both changes, debug builds delivered 300 clips in 12.0 s instead of 26.0 s. That is one run each on six cores of a busy host. The changes were not timed apart,
+the run with 3,000 clips was not repeated, and what limits the remaining 25 clips a second is unknown. `COALESCING_DELAY` was not tested.
+
+A release build with 3,000 existing files and no shares used 0.3% of a core without a watch, 1.0% with the default quiet period, and 1.9% with the benchmark's 1 s, which
+polls twice a second (15 s each). The rest of the 5.8% is not explained.
 
 ## What remains
 
 - A sequence beside clips or subdirectories as one share, which needs a source of selected files and a merge at the subscriber.
-- A watch starts one share at a time, and searches all processes for writers each time. One search for a batch of items would shorten a first delivery.
+- macOS and network volumes grant no leases, so there a watch still searches all processes for each item, on macOS with `lsof`. One search for a batch of items would shorten a first delivery.
 - `retract --prefix`, for the old paths of a renamed directory.
 - A subscription does not remember the volumes that are mounted inside its directory.
 - Nothing has run on a file server.
