@@ -91,6 +91,10 @@ discard each file at the first sign of its adoption. A hire's request is accepte
 | Seed, with the fixes, debug build | Faults in all five rounds | Adoptions read by exactly their audience | Discards during faults | `--latest` of an adoption: outputs; errors | Wrapped files | Violations |
 |---|---|---|---|---|---|---|
 | 1 | 54 | 15 | 12 | 23; 6 | 77 | 0 |
+| 2 | 39 | 15 | 5 | 10; 1 | 30 | 1 |
+
+The violation was in the second round, before any leaver. A member's fetch reached its timeout of 8 s at 21.6 of 24.1 MB, at a load average of 82, and another device later fetched that file in 7.9 s.
+The overloaded host is the likely cause, but that is not proven. The limit is unchanged, and the seed was not repeated.
 
 ## What remains
 

@@ -109,7 +109,6 @@ A tester who wrote none of them read each change of an existing assertion, oracl
 | `only_workstation_of_a_site_keeps_its_reserve_and_hands_pins_over` (`a066c0b5`) | Expected 30 to 70 MiB of pins after the last `saved`; then waited for 70 MiB and compared that sample | **Was weaker:** the lower bound is stricter, but the upper one was checked while three files were still due, so an eighth pin in the reserve would pass. The second reader added 20 s in which the pins must stay at 70 MiB. That addition has had no other reader |
 | `restarted_daemon_serves_more_seeded_files_than_its_descriptor_limit` (`a066c0b5`) | Waits until the fetcher has pinned all 2,000 files, before both daemons must become idle | **Stricter in state, weaker in time.** The pins are now required, and a pause before them no longer counts as idle, so a busy loop still fails. But the work may take 11 timeouts of 90 s instead of one, and no test bounds its speed. With a debug build at a load average of 30 or more, the whole test took 240 s |
 
-
 ## The tests of leavers
 
 A tester who wrote none of them read three changes.
@@ -117,5 +116,5 @@ A tester who wrote none of them read three changes.
 | Test | Change | Verdict |
 |---|---|---|
 | The fault oracle's `derive_adopted_ancestor` | After seed 1004 failed, it considered only the adopter's own adoptions | The old oracle was wrong for an adoption that arrives after the signing. But the new one was **weaker:** it accepted a second stack where the replica must refuse. It now also counts another member's adoption that was known before the command. Seeds 1000 to 1047 pass with the patch, with 34 adoptions. That correction has had no second reading, and no faulty build has triggered it |
-| `earlier_release_keeps_index_with_leavers` | Polled the digests instead of comparing them once | The race was real, but the change was **weaker:** it dropped the comparison of the releases' lists. Both steps now use `converge`, which polls the state, the digest and the list together |
+| `earlier_release_keeps_index_with_leavers` | Polled the digests instead of comparing them once | The race was real, but the change was **weaker:** it dropped the comparison of the releases' lists. Both steps now use `converge`, which polls the state, the digest and the list together. It passed 16 of 16 runs with both releases, at a load average of about 100 |
 | The fault test's `project_sharers` | Excuses a refused share once a `project close` has begun | Right, and as strict. A closed project must refuse, only the wrap closes one, and `check_wraps` requires exit 5 of the one share that follows. It does not ask whether the `close` succeeded, but a failed one fails that check |
