@@ -133,6 +133,7 @@ impl Discovery {
             // The coordinator repeats the importers of other sites.
             if !exchange.is_yielding || context.directory.is_same_site(peer) {
                 exchange.open_peer(peer, false, context);
+                exchange.renew_probe(peer, context.now);
             }
         }
         self.advance(exchange, context);

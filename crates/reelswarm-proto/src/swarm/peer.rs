@@ -13,7 +13,7 @@ use super::sender_choice::SenderLatency;
 use super::traffic_class::TrafficClass;
 use super::window::Route;
 
-const PROBE_PIECE_COUNT: u32 = 3;
+pub const PROBE_PIECE_COUNT: u32 = 3;
 
 /// An offer that the peer has not answered.
 pub struct SentOffer {

@@ -37,12 +37,20 @@ pub fn plan_probes(
         if cluster.nodes.iter().filter(|node| may_probe(**node)).count() == 0 {
             continue;
         }
+        let mut targets = Vec::from_iter(suspects.iter().copied().filter(|other| *other != label));
         if clustering.is_outlier(label) {
+            // Its real zone may be small, but has the same latency across their common link.
+            let compute_distance = |other: &usize| {
+                cluster.outside[0]
+                    .zip(clusters[*other].outside[0])
+                    .map_or(f32::INFINITY, |(own, other)| (own - other).abs())
+            };
+            targets.sort_by(|first, second| compute_distance(first).total_cmp(&compute_distance(second)));
             let others = (0..zones.len()).filter(|other| zones[*other] != zones[label]);
             probes.extend(others.sample(rng, OUTLIER_PROBE_COUNT).into_iter().map(|other| [label, other]));
         }
         let mut openers = cluster.nodes.iter().cycle().take(MAX_PROBE_COUNT * cluster.nodes.len());
-        'targets: for &other in suspects.iter().filter(|other| **other != label) {
+        'targets: for other in targets {
             let (target, key) = (&clusters[other], [label.min(other), label.max(other)]);
             let required_weight = cluster.compute_required_weight(target);
             while target_counts[other] < MAX_PROBE_COUNT * target.nodes.len()

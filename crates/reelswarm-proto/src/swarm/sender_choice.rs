@@ -4,9 +4,11 @@
 
 use std::time::Duration;
 
+use reelswarm_crypto::DeviceId;
+
 use super::exchange::Exchange;
 use super::path_graph::find_quantile;
-use super::peer::Peer;
+use super::peer::{PROBE_PIECE_COUNT, Peer};
 use super::piece_set::STRIPE_COUNT;
 
 /// The weight of one piece in the latency of a sender.
@@ -83,6 +85,18 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    /// Measures the path from a peer again, if this device is slow and the latency is not recent. It may be in the wrong zone
+    /// with its real neighbours open already, and would otherwise never get another piece from them.
+    pub fn renew_probe(&mut self, peer_id: DeviceId, now: Duration) {
+        let is_unmeasured = |peer: &Peer| {
+            peer.id == peer_id
+                && (self.profile.is_behind || self.profile.is_starved)
+                && peer.is_in_other_zone
+                && peer.latency.is_none_or(|latency| now > latency.piece_time + MAX_LATENCY_AGE)
+        };
+        self.peers.update_peers(is_unmeasured, |peer| peer.probe_count = PROBE_PIECE_COUNT);
     }
 
     /// Asks again for the offers that may have been declined in favour of a neighbour with `latency`.

@@ -54,6 +54,7 @@ struct NodeRecord {
     /// By sender.
     paths: BTreeMap<DevicePrefix, PathRecord>,
     download_rate: Option<f32>,
+    has_been_behind: bool,
     probe_round_count: u32,
     next_probe_time: Duration,
     settling_time: Duration,
@@ -116,6 +117,12 @@ impl ZoneLearner {
         let (devices, zones): (Vec<DeviceId>, _) =
             nodes.iter().map(|(device, profile)| (*device, profile.zone)).unzip();
         let clustering = Clustering::new(zones, self.list_paths(nodes));
+        // A wrong zone shows only after seconds, when the probes have already backed off.
+        for (device, record) in self.records.iter_mut().filter(|(_, record)| !record.has_been_behind) {
+            if nodes[device].is_behind {
+                (record.has_been_behind, record.probe_round_count, record.next_probe_time) = (true, 0, now);
+            }
+        }
         let is_progressing = std::mem::take(&mut self.has_new_zones);
         let probes = plan_probes(&clustering, |node| self.start_probe_round(devices[node], is_progressing, now), rng);
         let probes = probes.into_iter().map(|nodes| nodes.map(|node| devices[node])).collect();
