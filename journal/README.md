@@ -19,6 +19,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Roles by outcome and by rate](roles-by-outcome.md)
 - [Devices that accept no connection, and gateways](unreachable-devices.md)
 - [Senders and roles in long transfers](outcome-in-long-transfers.md)
+- [Starved desks, mixed zones and stray members](zone-repair.md)
 - [Stripe relays](stripe-relays.md)
 - [Full speed between sites without BBR](site-lanes.md)
 - [Site links slower than the node links](slow-site-links.md)

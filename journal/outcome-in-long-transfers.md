@@ -113,8 +113,7 @@ A real group with half of its devices at `8964bde` (`flat-sites`, 8 Mbit/s, one 
 
 ## What remains
 
-- **The regression of real desks is not explained.** The further copies suggest that a desk's members accept all stripes from outside (`needs_suppliers`), or that a misplaced one is no longer moved. Real daemons learn zones more slowly
-  than simulated ones, so `ZONE_SEARCH_DURATION` may end first, and the members then count as behind. Disable those three in turn on real daemons. I ran the case only after the last change, which was too late.
+- **The regression of real desks** came from the senders' windows, and from none of the three rules that I suspected. [A later entry](zone-repair.md) has the fix, and a model with a term for each sender and receiver. I ran the case only after the last change, which was too late.
 - **The fast machine at 7.39 was not traced.** It is in one of seeds 1010 to 1045. Transfers of 500 s were not run, nor was anything at 1 Gbit/s.
 - **Mild congestion makes no zone.** A switch whose members get 85% of their rate stays in a large zone, because the queues at saturated downlinks hide its latency. The largest cluster also absorbs single nodes, since its own
   outside paths all lead to congested zones. Each such move costs that switch about 10 s. A model with one term for each sender and each receiver, fitted over tens of seconds, could use the evidence of a long transfer.

@@ -119,7 +119,7 @@ With half of the machines behind firewalls, two seeds on a busy host ended at 1.
 
 ## What remains
 
-[Long transfers](outcome-in-long-transfers.md) has later results, and further errors of the clustering.
+[Long transfers](outcome-in-long-transfers.md) and [the repair of zones](zone-repair.md) have later results, and further errors of the clustering.
 
 - **Learning costs 3 to 6 s,** which is why short first transfers miss. Real daemons need more rounds than the simulator.
 - **Copies stay above one,** at 1.4 to 1.7 in a second transfer: machines that were not in the first crowd have no zone, and a wrong zone is not corrected while the uplink can carry it.
