@@ -88,6 +88,7 @@ Real daemons, alternating on one 32-core host, with the four cases side by side 
 | `flat-sites` | 1.20, 1.16, 1.19 | 1.20, 1.19, 1.21 |
 
 The run with 2.25 has the signature of a stray, but was not traced. `flat-sites` is up to 0.03 worse in two pairs, which three runs cannot tell from noise.
+With the probes for strays, one pair on a busy host had 1.56 against 1.71 at `d7e7a08e` for `switches` (8 Mbit/s, cores 88 to 94% busy), and 1.18 against 1.16 for `flat-sites` (10 Mbit/s, 76%).
 Simulated at 1 Gbit/s with 4 GB and seeds 1000 and 1001, `switches` has 1.04 and 1.05, with **1.1 to 2.1** copies into each switch. `desks` has 1.13 with seed 1000 and the patch, where it had 1.36.
 
 ## What remains

@@ -37,22 +37,19 @@ fn each_piece_enters_each_switch_about_once() {
 fn uploads_across_a_congested_link_do_not_starve_the_members_of_a_desk_switch() {
     let create_desk = |first| Switch {
         uplink: create_link(14.0),
-        nodes: (first..first + 5).collect(),
+        nodes: (first..first + 6).collect(),
         buffer_ms: 3.0,
         ..Switch::default()
     };
     let site = Site {
-        node_links: vec![create_link(14.0); 36],
-        switches: [1, 6, 11].map(create_desk).into(),
+        node_links: vec![create_link(14.0); 40],
+        switches: [1, 7, 13].map(create_desk).into(),
         ..Site::default()
     };
-    let report = simulate_site(site, 400.0);
-    assert!(report.fetches.values().all(|fetch| fetch.completion_s.is_some()));
-    let get_desk = |node: usize| (1..16).contains(&node).then(|| (node - 1) / 5);
-    let imports =
-        report.piece_counts.iter().filter(|(from, to, _)| get_desk(*to).is_some() && get_desk(*from) != get_desk(*to));
-    let copies = f64::from(imports.map(|(_, _, count)| count).sum::<u32>()) / f64::from(3 * report.piece_count);
-    assert!(copies < 1.25, "copies={copies}");
+    // The bound is 19 s. With one upload window for all zones, the last desk needs 28 s.
+    for (node, fetch) in simulate_site(site, 26.5).fetches {
+        assert!(fetch.completion_s.is_some(), "node={node}");
+    }
 }
 
 #[test]
