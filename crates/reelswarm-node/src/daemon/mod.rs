@@ -32,7 +32,7 @@ use crate::replica::update_contacts;
 use crate::setup::delete_setup_seed;
 use crate::tasks::BackgroundTasks;
 
-/// The workers run TLS, which reaches 10 Gbit/s on four cores. More would only cost memory and wakeups.
+/// The workers forward connections, which reaches 10 Gbit/s on four cores. More would only cost memory and wakeups.
 const MAX_WORKER_COUNT: usize = 4;
 /// The highest soft limit that every macOS version accepts (`OPEN_MAX`), and ample for a link to each of 2,000 devices.
 const DESCRIPTOR_LIMIT: u64 = 10_240;

@@ -22,6 +22,8 @@ const BATCH_DIVISOR: usize = 4;
 /// A smaller batch waits for this part of the time that the pipeline has run, so the first piece does not wait.
 const COMMIT_INTERVAL_DIVISOR: u32 = 16;
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
+/// The committing thread takes the hashes of this time at once, so that each piece does not wake it.
+const COLLECTION_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
 pub enum SealError {
@@ -168,7 +170,8 @@ impl SealPipeline<'_> {
             while batch.len() < window.get_capacity() / BATCH_DIVISOR
                 && let Ok(next) = unrecorded.recv_timeout(deadline.saturating_duration_since(Instant::now()))
             {
-                batch.push(next);
+                std::thread::sleep(COLLECTION_INTERVAL.min(deadline.saturating_duration_since(Instant::now())));
+                batch.extend([next].into_iter().chain(unrecorded.try_iter()));
             }
             let (hashes, pieces): (Vec<_>, Vec<_>) = batch.into_iter().chain(unrecorded.try_iter()).unzip();
             if self.journal.is_durable() {

@@ -107,7 +107,7 @@ pub(super) async fn find_broker(
 pub(super) fn answer_request(shared: &Arc<Shared>, peer: DeviceId, nonce: DialNonce) {
     let Ok(permit) = shared.lane_permits.clone().try_acquire_owned() else { return };
     let owner = shared.clone();
-    shared.lane_runtime.spawn(async move {
+    shared.worker_runtime.spawn(async move {
         let addresses = owner.directory.locate_peer(peer).unwrap_or_default().addresses;
         let exchange = async {
             let (mut stream, route) = dial_addresses(&owner, &addresses, peer, None).await?;

@@ -128,7 +128,7 @@ async fn write_frames(
     // The stream keeps a load in progress while messages are written, so they never wait for the disk.
     let mut loaded_pieces = pin!(stream::repeat(()).then(|()| pieces.pop_piece()).filter_map(|piece| async move {
         let (content, piece) = match piece.get_cached() {
-            None => tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?,
+            None => shared.worker_runtime.spawn_blocking(move || (piece.load(), piece)).await.ok()?,
             content => (content, piece),
         };
         let LoadedPiece { header, payload } = content?;

@@ -185,7 +185,7 @@ pub(super) fn handle_message(shared: &Arc<Shared>, peer: DeviceId, message: Conn
         ConnectivityMessage::Callback(nonce) => callback::answer_request(shared, peer, nonce),
         ConnectivityMessage::RequestTest(addresses) => {
             let (owner, permit) = (shared.clone(), shared.lane_permits.clone().try_acquire_owned());
-            shared.lane_runtime.spawn(async move {
+            shared.worker_runtime.spawn(async move {
                 let outcome = match permit {
                     Ok(_permit) => test_peer(&owner, peer, &addresses).await,
                     Err(_) => TestOutcome::Inconclusive,

@@ -84,7 +84,7 @@ pub(super) async fn handle_request(
         Ok(session) => session,
         Err(refusal) => return write_handshake(&mut stream, ForwardingReply::Err(refusal)).await,
     };
-    shared.lane_runtime.spawn(async move {
+    shared.worker_runtime.spawn(async move {
         if let Err(error) = session.forward_stream(stream).await {
             tracing::debug!(%peer, %target, %error, "forwarded connection failed");
         }

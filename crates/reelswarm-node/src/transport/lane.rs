@@ -39,6 +39,8 @@ impl Lane {
                 (socket, [ACCEPTOR_LABEL, DIALER_LABEL].map(|label| tls.export_keying_material([0; _], label, None)))
             }
         };
+        // The handshake has registered the socket with the event loop.
+        let socket = TcpStream::from_std(socket.into_std()?)?;
         let [write_cipher, read_cipher] = secrets.map(|secret| secret.map(LaneCipher::new).map_err(io::Error::other));
         Ok(Self { socket, write_cipher: write_cipher?, read_cipher: read_cipher? })
     }

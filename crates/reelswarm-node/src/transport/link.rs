@@ -18,6 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::connection::{Message, WriteQueues, run_lane, run_primary};
 use super::dial::{Route, dial_device, dial_lane};
+use super::event_loop::select_lane_loop;
 use super::frame::FrameKind;
 use super::handshake::{Hello, HelloReply, LinkNonce, exchange_hello, write_handshake};
 use super::link_path::LinkPath;
@@ -340,7 +341,7 @@ impl Link {
             }
         };
         if is_lane {
-            self.connections.spawn_on(task, &self.shared.lane_runtime);
+            self.connections.spawn_on(task, select_lane_loop());
         } else {
             self.connections.spawn(task);
         }

@@ -212,8 +212,8 @@ struct Shared {
     swarm_events: mpsc::Sender<SwarmEvent>,
     guest_requests: mpsc::Sender<GuestRequest>,
     uploads: mpsc::Sender<UploadStream>,
-    /// Runs the lanes, whose encryption needs more than one core.
-    lane_runtime: tokio::runtime::Handle,
+    /// Runs the forwarded connections and the reads of pieces, which must not delay the event loop.
+    worker_runtime: tokio::runtime::Handle,
 }
 
 impl Shared {
@@ -235,6 +235,7 @@ impl Transport {
         directory: Arc<dyn PeerDirectory>,
         rate_limits: RateLimits,
     ) -> (Self, TransportEvents) {
+        event_loop::start_lane_loops();
         let (control_events, control) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (swarm_events, swarm) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
@@ -259,7 +260,7 @@ impl Transport {
             swarm_events,
             guest_requests,
             uploads: upload_sender,
-            lane_runtime: tokio::runtime::Handle::current(),
+            worker_runtime: tokio::runtime::Handle::current(),
         });
         (Self(shared), TransportEvents { control, swarm, guests, uploads })
     }
