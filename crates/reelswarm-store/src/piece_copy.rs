@@ -1,6 +1,7 @@
 //! The two ways in which a device holds the pieces of a file.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use reelswarm_crypto::{Digest, PieceLayout, SignedHash};
 
@@ -100,6 +101,16 @@ impl PieceCopy {
     /// Whether a checkpoint first writes zeros in place of the missing pieces.
     pub fn has_costly_sync(&self) -> bool {
         dispatch!(self, copy => copy.has_costly_sync())
+    }
+
+    /// Whether this is a sealed copy, `output` is a staged output on the same volume, and that does not keep up with their
+    /// writes. Performs no I/O.
+    pub fn delays_output(&self, output: &Self) -> bool {
+        let (Self::Sealed(copy), Self::Plaintext(output)) = (self, output) else { return false };
+        let ((device_number, load), now) = (copy.get_drive(), Instant::now());
+        output.get_drive().is_some_and(|(output_device_number, output_load)| {
+            output_device_number == device_number && (load.has_backlog(now) || output_load.has_backlog(now))
+        })
     }
 
     /// Reads some pieces back that a checkpoint has synced, for at most a few seconds. Only a later verification reports damage.

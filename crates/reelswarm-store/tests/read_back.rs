@@ -411,7 +411,7 @@ fn short_reads_wait_while_a_sync_is_slow() {
     let _lock = TEST_LOCK.lock();
     let (transfer, barrier) = (Transfer::new(Subject::File, Proof::Monitored), Arc::new(Barrier::new(2)));
     let PieceCopy::Plaintext(copy) = &transfer.copy else { unreachable!() };
-    let mut indexes = (0..transfer.layout.piece_count()).filter(|index| index % 8 != 0);
+    let mut indexes = (0..transfer.layout.piece_count()).filter(|index| index % 4 != 0);
     indexes.try_for_each(|index| transfer.write_pieces(index..index + 1)).and_then(|()| copy.checkpoint()).unwrap();
     thread::scope(|scope| {
         scope.spawn(|| {

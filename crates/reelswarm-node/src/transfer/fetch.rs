@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{Digest, FileId, PieceLayout, SealedDigest};
-use reelswarm_proto::swarm::TrafficClass;
+use reelswarm_proto::swarm::{TICK_INTERVAL, TrafficClass};
 use reelswarm_proto::transfer::{FileUse, Step, StepFailure, Transfer, TransferKind};
 use reelswarm_store::PieceCopy;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Transfers;
 use super::error::{StepError, run_step};
@@ -248,9 +248,12 @@ impl<'a> Fetch<'a> {
     /// Waits until the swarm has every piece, and meanwhile copies those that only other local copies have.
     async fn download_pieces(&self) -> Result<(), StepError> {
         let SessionGuard { session, target, .. } = self.get_guard();
-        let fill_target = |indexes: Vec<u32>| {
+        let fill_target = |indexes: Vec<u32>| async move {
+            while session.storage.is_deferred(target) && indexes.iter().any(|&index| !target.copy.has_piece(index)) {
+                sleep(TICK_INTERVAL).await;
+            }
             let session = Arc::clone(session);
-            fill_pieces(&target.copy, indexes, move |index| session.read_piece(index))
+            fill_pieces(&target.copy, indexes, move |index| session.read_piece(index)).await
         };
         let initial_fill = async {
             match fill_target(session.storage.list_present_pieces()).await {

@@ -17,6 +17,12 @@ use crate::copies::Copies;
 /// A crash loses at most about this much of a download, and the final sync has about this much to write.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const CHECKPOINT_BYTES: u64 = 64 << 20;
+/// The first checkpoint is due after this part of a small file.
+const INITIAL_CHECKPOINT_DIVISOR: u64 = 32;
+/// After a longer checkpoint, the next one starts at once, because the drive has no time to lose.
+const SLOW_CHECKPOINT_TIME: Duration = Duration::from_millis(500);
+/// The read-back continues at the next tick after this much was written.
+const READ_STEP_BYTES: u64 = 4 << 20;
 /// On HFS+, a checkpoint stalls the writers, so it waits until no piece has been written for this long.
 const COSTLY_CHECKPOINT_DELAY: Duration = Duration::from_secs(30);
 /// A fetch without a piece for this long reports why it waits.
@@ -40,8 +46,11 @@ pub struct OpenFile {
     pub last_download_time: Duration,
     pub last_upload_time: Duration,
     pub unsynced_bytes: u64,
-    /// `None` while a checkpoint runs.
-    pub checkpoint_time: Option<Duration>,
+    /// The bytes that were written since the read-back was last started.
+    unread_bytes: u64,
+    /// `None` unless a checkpoint runs.
+    checkpoint_start_time: Option<Duration>,
+    checkpoint_deadline: Duration,
     /// `None` while the copies are being opened again.
     pub reopen_time: Option<Duration>,
     /// `unsynced_bytes` at the previous tick, and the time since which it has had that value.
@@ -62,7 +71,9 @@ impl OpenFile {
             last_download_time: now,
             last_upload_time: now,
             unsynced_bytes: 0,
-            checkpoint_time: Some(now),
+            unread_bytes: 0,
+            checkpoint_start_time: None,
+            checkpoint_deadline: now + CHECKPOINT_INTERVAL,
             reopen_time: Some(now),
             observed_writes: (0, now),
         }
@@ -101,7 +112,15 @@ impl OpenFile {
         now - self.last_upload_time.max(self.last_download_time)
     }
 
-    /// Checkpoints become more frequent towards the end, since a fetch has to wait for the last one.
+    pub fn record_write(&mut self, piece_index: u32, now: Duration) {
+        let byte_count = self.session.storage.layout().ciphertext_len(piece_index) as u64;
+        self.unsynced_bytes += byte_count;
+        self.unread_bytes += byte_count;
+        self.last_download_time = now;
+    }
+
+    /// Checkpoints are more frequent at the start, so that a slow drive begins early, and towards the end, since a fetch
+    /// has to wait for the last one.
     pub fn start_due_checkpoint(&mut self, swarm: &Swarm<LogDirectory>, now: Duration) {
         if self.observed_writes.0 != self.unsynced_bytes {
             self.observed_writes = (self.unsynced_bytes, now);
@@ -109,25 +128,51 @@ impl OpenFile {
         if now < self.observed_writes.1 + COSTLY_CHECKPOINT_DELAY && self.session.storage.has_costly_sync() {
             return;
         }
-        let layout = self.session.storage.layout();
-        let stored_count = swarm.count_stored_pieces(self.session.swarm_id);
-        let missing_bytes = u64::from(layout.piece_count() - stored_count) * layout.piece_bytes() as u64;
-        let max_unsynced_bytes = CHECKPOINT_BYTES.min(missing_bytes / 4);
-        let is_due = |time| now > time + CHECKPOINT_INTERVAL || self.unsynced_bytes > max_unsynced_bytes;
-        if self.unsynced_bytes > 0 && self.checkpoint_time.is_some_and(is_due) {
-            let stored_bytes = u64::from(stored_count) * layout.piece_bytes() as u64;
-            let demand = swarm.get_upload_demand(self.session.swarm_id);
-            let is_fetched = demand.is_some_and(|demand| demand.class > TrafficClass::Replica);
-            // The sharer's read-back is needed only for `saved`, and can follow the sealing.
-            let would_delay_fetch = self.get_phase() == Phase::Sealing
-                && is_fetched
-                && stored_bytes < self.uploaded_bytes + MIN_SPARE_SEALED_BYTES;
-            self.start_checkpoint(!would_delay_fetch);
+        let (size_bytes, stored_bytes) = (self.session.storage.layout().size_bytes(), self.count_stored_bytes(swarm));
+        let initial_bytes = (stored_bytes / 2).max(size_bytes / INITIAL_CHECKPOINT_DIVISOR);
+        let max_unsynced_bytes = CHECKPOINT_BYTES.min(initial_bytes).min((size_bytes - stored_bytes) / 4);
+        let is_due = now >= self.checkpoint_deadline || self.unsynced_bytes > max_unsynced_bytes;
+        if self.unsynced_bytes > 0 && self.checkpoint_start_time.is_none() && is_due {
+            self.checkpoint_start_time = Some(now);
+            self.start_checkpoint(self.should_read_back(swarm));
         }
     }
 
+    pub fn finish_checkpoint(&mut self, swarm: &Swarm<LogDirectory>, now: Duration) {
+        let was_slow = self.checkpoint_start_time.take().is_some_and(|time| now > time + SLOW_CHECKPOINT_TIME);
+        self.checkpoint_deadline = if was_slow { now } else { now + CHECKPOINT_INTERVAL };
+        if was_slow {
+            self.start_due_checkpoint(swarm, now);
+        }
+    }
+
+    /// Spreads the read-back over the time between two checkpoints. In one burst, it would stall the writes.
+    pub fn start_due_reads(&mut self, swarm: &Swarm<LogDirectory>) {
+        if self.unread_bytes >= READ_STEP_BYTES && self.should_read_back(swarm) {
+            self.unread_bytes = 0;
+            for target in self.session.storage.list_targets() {
+                let copy = target.copy.clone();
+                spawn_repeated(move || copy.read_behind_writes());
+            }
+        }
+    }
+
+    /// The sharer's read-back is needed only for `saved`, and can follow the sealing.
+    fn should_read_back(&self, swarm: &Swarm<LogDirectory>) -> bool {
+        let demand = swarm.get_upload_demand(self.session.swarm_id);
+        let would_delay_fetch = self.get_phase() == Phase::Sealing
+            && demand.is_some_and(|demand| demand.class > TrafficClass::Replica)
+            && self.count_stored_bytes(swarm) < self.uploaded_bytes + MIN_SPARE_SEALED_BYTES;
+        !would_delay_fetch
+    }
+
+    fn count_stored_bytes(&self, swarm: &Swarm<LogDirectory>) -> u64 {
+        let (layout, stored_count) = (self.session.storage.layout(), swarm.count_stored_pieces(self.session.swarm_id));
+        (u64::from(stored_count) * layout.piece_bytes() as u64).min(layout.size_bytes())
+    }
+
     pub fn start_checkpoint(&mut self, should_read_back: bool) {
-        (self.unsynced_bytes, self.checkpoint_time) = (0, None);
+        self.unsynced_bytes = 0;
         let session = self.session.clone();
         spawn_blocking(move || {
             // The fetch of the copy that has failed gets the error.

@@ -18,6 +18,9 @@ use super::error::StepError;
 /// A target whose volume has completed no pending access for this long is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A sealed copy that delays an output still gets one of this many pieces, so that its sharer sees a rate and no stall.
+const DEFERRED_PIECE_STRIDE: u32 = 16;
+
 pub type CopyReader = fn(&PieceCopy, u32) -> Result<(PooledBuffer, SignedHash), StoreError>;
 
 /// The copy that one seal or fetch writes.
@@ -205,10 +208,19 @@ impl PieceStorage {
         let write_piece = |target: Arc<Target>| {
             target.record_result(target.run_access(|| target.copy.write_piece(index, ciphertext, signed_hash)))
         };
-        self.list_targets().into_iter().map(write_piece).reduce(Result::or).unwrap_or_else(|| {
+        let (deferred_targets, targets): (Vec<_>, Vec<_>) = (self.list_targets().into_iter())
+            .partition(|target| !index.is_multiple_of(DEFERRED_PIECE_STRIDE) && self.is_deferred(target));
+        let result = targets.into_iter().map(write_piece).reduce(Result::or);
+        let fallback_targets = deferred_targets.into_iter().filter(|_| !matches!(result, Some(Ok(()))));
+        fallback_targets.map(write_piece).chain(result.clone()).reduce(Result::or).unwrap_or_else(|| {
             self.buffered_pieces.lock().insert(index, (ciphertext.clone(), signed_hash));
             Ok(())
         })
+    }
+
+    /// Whether `target` should leave its drive to an output, for which a user waits, and take the pieces from that later.
+    pub fn is_deferred(&self, target: &Target) -> bool {
+        self.copies.lock().targets.iter().any(|other| target.copy.delays_output(&other.copy))
     }
 
     pub fn has_costly_sync(&self) -> bool {
@@ -230,7 +242,7 @@ impl PieceStorage {
         sources.into_iter().rev().map(checkpoint_copy).fold(Ok(()), Result::and)
     }
 
-    fn list_targets(&self) -> Vec<Arc<Target>> {
+    pub fn list_targets(&self) -> Vec<Arc<Target>> {
         self.copies.lock().targets.clone()
     }
 }

@@ -40,7 +40,7 @@ use crate::file_io::sync_directory;
 use crate::listing::PackedListing;
 use crate::name_rules::explain_refusal;
 use crate::ranges::RangeSet;
-use crate::read_back::{DescriptorUse, ReadBack, WriteGuard, find_unrestricted_mode};
+use crate::read_back::{DescriptorUse, DriveLoad, ReadBack, WriteGuard, find_unrestricted_mode};
 use crate::warnings::Warnings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,6 +166,11 @@ impl StagedOutput {
         &self.path
     }
 
+    /// Returns the device number of the staging's volume, and the load of its drive.
+    pub(crate) fn inspect_drive(&self) -> Option<(u64, Arc<DriveLoad>)> {
+        Some((fs::metadata(&self.staging.0).ok()?.dev(), self.read_back.drive_load().clone()))
+    }
+
     /// Whether writes should ascend.
     pub(crate) fn lacks_holes(&self) -> bool {
         self.lacks_holes
@@ -208,6 +213,7 @@ impl StagedOutput {
     /// Writes `bytes` at `offset` of the file or of the directory's packed stream.
     pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
         check_range(offset, bytes.len(), self.size_bytes)?;
+        self.read_back.admit_write(bytes.len());
         match &self.content {
             Content::File(file) => {
                 let guard = self.read_back.guard();

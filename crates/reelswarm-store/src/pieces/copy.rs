@@ -21,7 +21,7 @@ use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::sync_directory;
 use crate::plaintext::get_piece_range;
-use crate::read_back::{Location, ReadBack, WriteGuard};
+use crate::read_back::{DriveLoad, Location, ReadBack, WriteGuard};
 
 pub(super) const COPY_MODE: u32 = 0o600;
 /// The mode of a new copy until its commit. The execute bit tells it from a copy that a user has made read-only.
@@ -129,7 +129,11 @@ impl StoredCopy {
         self.is_valid() && self.state.lock().is_committed
     }
 
-    /// If this is false, replace the handle by calling `PieceStore::create_copy`.
+    /// Returns the device number of the store's volume, and the load of its drive.
+    pub(crate) fn get_drive(&self) -> (u64, &DriveLoad) {
+        (self.identity.0, self.read_back.drive_load())
+    }
+
     pub(crate) fn has_costly_sync(&self) -> bool {
         self.has_costly_sync
     }
@@ -138,6 +142,7 @@ impl StoredCopy {
         self.has_damaged_log.load(Ordering::Acquire)
     }
 
+    /// If this is false, replace the handle by calling `PieceStore::create_copy`.
     pub fn is_valid(&self) -> bool {
         !self.is_invalid.load(Ordering::Acquire)
     }

@@ -27,7 +27,7 @@ use crate::file_io::{open_for_reading, open_private_file, replace_file};
 use crate::listing::PackedListing;
 use crate::output::{DEFERRED_NAME, StagedOutput};
 use crate::pieces::OutputAllocation;
-use crate::read_back::ProgressCheck;
+use crate::read_back::{DriveLoad, ProgressCheck};
 
 pub struct PlaintextCopy {
     file_id: FileId,
@@ -38,6 +38,8 @@ pub struct PlaintextCopy {
     backing: RwLock<Backing>,
     is_invalid: AtomicBool,
     has_costly_sync: bool,
+    /// See [`StagedOutput::inspect_drive`]. It needs no lock that a hung volume can hold.
+    drive: Option<(u64, Arc<DriveLoad>)>,
     /// Only for a volume without holes. Its lock is acquired before that of `pieces`, and held during writes.
     reorder_buffer: Option<Mutex<ReorderBuffer>>,
     allocation: Mutex<Option<Arc<OutputAllocation>>>,
@@ -132,6 +134,7 @@ impl PlaintextCopy {
             missing_listing_count: u32::from(lacks_listing).into(),
             has_costly_sync: matches!(&backing.content, Content::Staged(_))
                 && reelswarm_sys::fills_holes(&backing.header.get_content_path()),
+            drive: if let Content::Staged(output) = &backing.content { output.inspect_drive() } else { None },
             reorder_buffer: matches!(&backing.content, Content::Staged(output) if output.lacks_holes())
                 .then(|| ReorderBuffer::new(layout.piece_bytes(), end_index as u32).into()),
             backing: RwLock::new(backing),
@@ -155,6 +158,10 @@ impl PlaintextCopy {
 
     pub(crate) fn has_costly_sync(&self) -> bool {
         self.has_costly_sync
+    }
+
+    pub(crate) fn get_drive(&self) -> Option<(u64, &DriveLoad)> {
+        self.drive.as_ref().map(|(device_number, load)| (*device_number, &**load))
     }
 
     pub fn is_valid(&self) -> bool {

@@ -7,6 +7,7 @@
 //! invalidates the guard for good: a change by another program, a failed read or check, and a second write of a chunk.
 //! The final pass then reads everything, and only it reports damage.
 
+mod drive_load;
 mod guard;
 mod progress;
 mod queue;
@@ -14,24 +15,39 @@ mod reader;
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::MAX_PIECE_BYTES;
 
+pub(crate) use self::drive_load::DriveLoad;
 pub(crate) use self::guard::{DescriptorUse, WriteGuard, find_unrestricted_mode};
 pub use self::progress::{ProgressTable, ReadBackProgress};
-use self::queue::{MAX_BATCH_BYTES, ReadQueue};
+use self::queue::{BatchLimits, MAX_BATCH_BYTES, ReadQueue};
 pub(crate) use self::reader::Location;
 use self::reader::StreamReader;
 use crate::error::Result;
 use crate::ranges::RangeSet;
 
-/// While a sync has run for longer, the drive does not keep up with the writes.
-const MAX_SYNC_DURATION: Duration = Duration::from_millis(500);
+/// On ext4, each write of the file waits for its pending direct reads, so these are short.
+const TRAILING_LIMITS: BatchLimits = BatchLimits { min_count: 1, max_count: 8 };
 /// A busy drive gets no shorter read, whose seek would cost more than the same bytes do in the final pass.
-const MIN_BUSY_READ_BYTES: u64 = MAX_BATCH_BYTES / 2;
+const BUSY_LIMITS: BatchLimits = BatchLimits { min_count: 4, ..TRAILING_LIMITS };
+/// After a longer read, the writes that have waited for it go first, and only one thread reads behind them.
+const SLOW_READ_TIME: Duration = Duration::from_millis(8);
+/// Those writes have ended after a pause of this part of the read's time.
+const WRITE_PAUSE_DIVISOR: u32 = 32;
+/// A chunk is read only after its sync, so the bytes of the largest sync are still unread at the end. On a slow drive, the
+/// writes are paced so that a sync covers this part of the content, or `MIN_PACED_SYNC_BYTES`.
+const PACED_SYNC_DIVISOR: u64 = 64;
+const MIN_PACED_SYNC_BYTES: u64 = 32 << 20;
+/// One write waits at most `PACING_STEP_COUNT` times this long.
+const PACING_STEP: Duration = Duration::from_millis(10);
+const PACING_STEP_COUNT: usize = 100;
+/// Behind the writes, further threads start only for this many due chunks.
+const MIN_PARALLEL_CHUNK_COUNT: usize = 128;
 /// A stopping daemon waits for one call of [`ReadBack::read_behind_writes`].
 const MAX_TRAILING_DURATION: Duration = Duration::from_secs(3);
 /// Some threads hash while the others wait for the drive.
@@ -48,6 +64,7 @@ impl<T: Fn(u64) -> bool + Sync> ProgressCheck for T {}
 pub(crate) struct ReadBack {
     size_bytes: u64,
     guard: WriteGuard,
+    drive_load: Arc<DriveLoad>,
     state: Mutex<State>,
     /// Held during reads, so that the final pass starts only after every earlier check has ended.
     pass_lock: Mutex<()>,
@@ -58,20 +75,30 @@ struct State {
     /// The ranges whose read has started.
     started_ranges: RangeSet,
     verified_ranges: RangeSet,
-    sync_start_time: Option<Instant>,
     is_final: bool,
 }
 
 impl ReadBack {
     pub fn new(size_bytes: u64, guard: WriteGuard) -> Self {
-        let (started_ranges, verified_ranges, sync_start_time, is_final) = Default::default();
-        let state =
-            State { queue: ReadQueue::new(size_bytes), started_ranges, verified_ranges, sync_start_time, is_final };
-        Self { size_bytes, guard, state: Mutex::new(state), pass_lock: Mutex::new(()) }
+        let (started_ranges, verified_ranges, is_final) = Default::default();
+        let state = State { queue: ReadQueue::new(size_bytes), started_ranges, verified_ranges, is_final };
+        Self { size_bytes, guard, drive_load: Arc::default(), state: Mutex::new(state), pass_lock: Mutex::new(()) }
     }
 
     pub fn guard(&self) -> &WriteGuard {
         &self.guard
+    }
+
+    pub fn drive_load(&self) -> &Arc<DriveLoad> {
+        &self.drive_load
+    }
+
+    /// Precedes a write. Blocks for up to a second if the page cache would otherwise run far ahead of a slow drive.
+    pub fn admit_write(&self, byte_count: usize) {
+        let max_sync_bytes = (self.size_bytes / PACED_SYNC_DIVISOR).max(MIN_PACED_SYNC_BYTES);
+        let is_early = |_: &_| self.guard.is_intact() && !self.drive_load.is_write_due(max_sync_bytes, Instant::now());
+        (0..PACING_STEP_COUNT).take_while(is_early).for_each(|_| thread::sleep(PACING_STEP));
+        self.drive_load.record_write(byte_count as u64);
     }
 
     /// Follows the write of `chunk`, once its check can succeed.
@@ -91,15 +118,12 @@ impl ReadBack {
 
     /// Runs `sync`, which makes all earlier writes durable. Calls do not overlap.
     pub fn run_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let written_count = {
-            let mut state = self.state.lock();
-            state.sync_start_time = Some(Instant::now());
-            state.queue.written_count()
-        };
+        let written_count = self.state.lock().queue.written_count();
+        self.drive_load.record_sync_start(Instant::now());
         let result = sync();
+        self.drive_load.record_sync_end(Instant::now());
         self.guard.poll_monitor();
         let mut state = self.state.lock();
-        state.sync_start_time = None;
         result.inspect(|()| state.queue.record_sync(written_count)).inspect_err(|_| self.guard.invalidate())
     }
 
@@ -173,33 +197,58 @@ impl ReadBack {
                 return None;
             }
             let mut state = self.state.lock();
-            let is_busy =
-                !state.is_final && state.sync_start_time.is_some_and(|time| time.elapsed() > MAX_SYNC_DURATION);
-            state
-                .queue
-                .take_batch(if is_busy { MIN_BUSY_READ_BYTES } else { 0 })
-                .inspect(|chunks| state.started_ranges.insert(join_chunks(chunks)))
+            let limits = match self.drive_load.has_slow_sync(Instant::now()) {
+                _ if state.is_final => BatchLimits::NONE,
+                true => BUSY_LIMITS,
+                false => TRAILING_LIMITS,
+            };
+            state.queue.take_batch(limits).inspect(|chunks| state.started_ranges.insert(join_chunks(chunks)))
         };
-        let read_batches = || {
+        let (is_final, due_count) = {
+            let mut state = self.state.lock();
+            (state.is_final, state.queue.count_due_chunks())
+        };
+        let read_batches = |is_helper: bool| {
             let max_bytes = self.size_bytes.min(MAX_BATCH_BYTES.max(MAX_PIECE_BYTES as u64));
             let mut reader = StreamReader::new(location, &self.guard, max_bytes as usize);
             while let Some(chunks) = take_batch() {
+                let start_time = Instant::now();
                 match (self.read_batch(&mut reader, &chunks, &check_chunk), &mut *result.lock()) {
                     (Ok(true), _) | (_, Err(_)) => {}
                     (failure, result) => *result = failure,
                 }
+                self.drive_load.record_read(Instant::now());
+                match start_time.elapsed() {
+                    read_time if is_final || read_time < SLOW_READ_TIME => {}
+                    _ if is_helper => return,
+                    read_time => self.wait_for_writes(read_time),
+                }
             }
         };
         // The threads of a network volume would evict each other's read-ahead.
-        let is_parallel = self.size_bytes > MAX_BATCH_BYTES && reelswarm_sys::has_stable_inodes(&location.get_path(0));
+        let is_parallel = self.size_bytes > MAX_BATCH_BYTES
+            && (is_final || due_count >= MIN_PARALLEL_CHUNK_COUNT)
+            && reelswarm_sys::has_stable_inodes(&location.get_path(0));
         thread::scope(|scope| {
             for _ in (1..THREAD_COUNT).filter(|_| is_parallel) {
                 // At the system's limit of threads, this one reads everything.
-                let _ = thread::Builder::new().name("read-back".into()).spawn_scoped(scope, read_batches);
+                let _ = thread::Builder::new().name("read-back".into()).spawn_scoped(scope, || read_batches(true));
             }
-            read_batches();
+            read_batches(false);
         });
         result.into_inner()
+    }
+
+    /// Sleeps until the writes pause, and for at most half of `read_time`.
+    fn wait_for_writes(&self, read_time: Duration) {
+        let (start_time, mut previous_count) = (Instant::now(), None);
+        while start_time.elapsed() < read_time / 2 {
+            let count = Some(self.state.lock().queue.written_count());
+            if std::mem::replace(&mut previous_count, count) == count {
+                return;
+            }
+            thread::sleep(read_time / WRITE_PAUSE_DIVISOR);
+        }
     }
 
     fn read_batch(&self, reader: &mut StreamReader, chunks: &[Range<u64>], check: &impl ChunkCheck) -> Result<bool> {

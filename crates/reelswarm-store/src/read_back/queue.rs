@@ -9,6 +9,18 @@ pub(super) const LAG_BYTES: u64 = 128 << 20;
 /// One read covers adjacent chunks up to this length.
 pub(super) const MAX_BATCH_BYTES: u64 = 4 << 20;
 
+/// Bounds on the number of adjacent chunks in one read.
+#[derive(Clone, Copy)]
+pub(super) struct BatchLimits {
+    /// A batch with half of `MAX_BATCH_BYTES` may have fewer.
+    pub min_count: usize,
+    pub max_count: usize,
+}
+
+impl BatchLimits {
+    pub const NONE: Self = Self { min_count: 1, max_count: usize::MAX };
+}
+
 pub(super) struct ReadQueue {
     /// The chunks that are not due yet, in the order of their writes.
     recent_chunks: VecDeque<Range<u64>>,
@@ -63,22 +75,29 @@ impl ReadQueue {
         !self.due_chunks.is_empty()
     }
 
-    /// Returns the first adjacent due chunks that have at least `min_bytes` together.
-    pub fn take_batch(&mut self, min_bytes: u64) -> Option<Vec<Range<u64>>> {
+    pub fn count_due_chunks(&mut self) -> usize {
+        if self.has_due_chunks() { self.due_chunks.len() } else { 0 }
+    }
+
+    /// Returns the first adjacent due chunks that are within `limits`.
+    pub fn take_batch(&mut self, limits: BatchLimits) -> Option<Vec<Range<u64>>> {
         self.has_due_chunks().then_some(())?;
+        let is_sufficient = |chunks: &[Range<u64>]| {
+            chunks.len() >= limits.min_count || chunks[chunks.len() - 1].end - chunks[0].start >= MAX_BATCH_BYTES / 2
+        };
         let mut chunks: Vec<Range<u64>> = Vec::new();
         for (&start, &end) in &self.due_chunks {
             if let (Some(first), Some(last)) = (chunks.first(), chunks.last())
-                && (start != last.end || end - first.start > MAX_BATCH_BYTES)
+                && (start != last.end || end - first.start > MAX_BATCH_BYTES || chunks.len() == limits.max_count)
             {
-                if last.end - first.start >= min_bytes {
+                if is_sufficient(&chunks) {
                     break;
                 }
                 chunks.clear();
             }
             chunks.push(start..end);
         }
-        (chunks.last()?.end - chunks[0].start >= min_bytes).then_some(())?;
+        is_sufficient(&chunks).then_some(())?;
         chunks.iter().for_each(|chunk| _ = self.due_chunks.remove(&chunk.start));
         Some(chunks)
     }
@@ -96,7 +115,7 @@ mod tests {
 
     fn take_batches(queue: &mut ReadQueue) -> Vec<Vec<u64>> {
         let list_indexes = |chunks: Vec<Range<u64>>| chunks.iter().map(|chunk| chunk.start / CHUNK_BYTES).collect();
-        std::iter::from_fn(|| queue.take_batch(0)).map(list_indexes).collect()
+        std::iter::from_fn(|| queue.take_batch(BatchLimits::NONE)).map(list_indexes).collect()
     }
 
     #[test]
@@ -119,11 +138,18 @@ mod tests {
     }
 
     #[test]
+    fn small_chunks_are_limited_by_their_count() {
+        let mut queue = ReadQueue::from_due_chunks([0, 1, 3, 4, 5, 6, 7].into_iter().map(|start| start..start + 1));
+        let limits = BatchLimits { min_count: 3, max_count: 4 };
+        assert_eq!([(); 2].map(|()| queue.take_batch(limits)), [Some(vec![3..4, 4..5, 5..6, 6..7]), None]);
+    }
+
+    #[test]
     fn short_runs_stay_due_while_a_minimum_applies() {
         let chunks = [0, 2, 3, 5].map(|index| index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES);
         let mut queue = ReadQueue::from_due_chunks(chunks.iter().cloned());
-        assert_eq!(queue.take_batch(2 * CHUNK_BYTES).unwrap(), chunks[1..3]);
-        assert_eq!(queue.take_batch(2 * CHUNK_BYTES), None);
+        assert_eq!(queue.take_batch(BatchLimits { min_count: 4, max_count: 8 }).unwrap(), chunks[1..3]);
+        assert_eq!(queue.take_batch(BatchLimits { min_count: 4, max_count: 8 }), None);
         assert_eq!(take_batches(&mut queue), [[0], [5]]);
     }
 }

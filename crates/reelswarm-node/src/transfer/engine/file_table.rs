@@ -208,6 +208,7 @@ impl FileTable {
         resize_caches(&self.files, &self.swarm, self.now);
         for file in self.files.values_mut() {
             file.start_due_checkpoint(&self.swarm, self.now);
+            file.start_due_reads(&self.swarm);
             file.start_due_reopening(&self.swarm, &self.transfers.context.copies, self.now);
             self.transfers.progress.lock().insert(file.session.file_id, file.describe_progress(&self.swarm, self.now));
         }

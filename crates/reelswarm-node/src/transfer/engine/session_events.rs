@@ -16,8 +16,7 @@ pub fn handle_session_event(table: &mut FileTable, session: &Arc<Session>, event
     };
     match event {
         SessionEvent::Sealed(index) => {
-            file.unsynced_bytes += layout.ciphertext_len(index) as u64;
-            file.last_download_time = now;
+            file.record_write(index, now);
             table.swarm.handle_stored_pieces(swarm_id, [index], now);
             table.update_result(session);
         }
@@ -46,8 +45,7 @@ pub fn handle_session_event(table: &mut FileTable, session: &Arc<Session>, event
                 file.windows.record_buffered_piece(index);
             }
             file.downloaded_bytes += layout.plaintext_len(index) as u64;
-            file.unsynced_bytes += layout.ciphertext_len(index) as u64;
-            file.last_download_time = now;
+            file.record_write(index, now);
             table.swarm.handle_stored_pieces(swarm_id, [index], now);
             if let mut cache = session.cache.lock()
                 && cache.is_scan_due()
@@ -62,7 +60,7 @@ pub fn handle_session_event(table: &mut FileTable, session: &Arc<Session>, event
             table.swarm.handle_unusable_piece(swarm_id, index, now)
         }
         SessionEvent::Received { result: Err(error), .. } => table.close_file(swarm_id, error),
-        SessionEvent::Checkpointed => file.checkpoint_time = Some(now),
+        SessionEvent::Checkpointed => file.finish_checkpoint(&table.swarm, now),
         SessionEvent::Reopened(mut copies) => {
             file.reopen_time = Some(now);
             copies.retain(|copy| (0..copy.layout().piece_count()).all(|index| copy.has_piece(index)));
