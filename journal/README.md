@@ -32,6 +32,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Passes over the bytes, and wakeups](data-path.md)
 - [The processor time of a piece, and crowds at 10 Gbit/s](piece-path.md)
 - [Wakeups, lane threads and slow disks](lane-threads.md)
+- [Fewer wakeups for each piece](wakeups.md)
+- [Drives that are slower than the link](slow-drives.md)
 - [CPU time per piece](cpu-per-piece.md)
 - [TLS or sendfile on lanes](bulk-transport.md)
 - [Writing each byte once](write-once.md)

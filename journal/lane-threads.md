@@ -39,7 +39,7 @@ A second series in random order had up to 880 s of CPU steal in a run, and shows
 
 Both candidates include the small changes below.
 
-| | Before | [Four loops](lane-threads-loops.patch), each of which polls its own lanes | [Adaptive](lane-threads-adaptive.patch): on the event loop up to half a core, then on the workers |
+| | Before | Four loops, each of which polls its own lanes | [Adaptive](lane-threads-adaptive.patch): on the event loop up to half a core, then on the workers |
 |---|---|---|---|
 | Four fetchers at 10 Gbit/s, 3 GB, alone on the host: ratio of the last | 1.28 (1.28–1.29) | **1.19** (1.14–1.20) | 1.22 (1.18–1.22) |
 | A member's CPU s/GB; peak RSS, MB | 4.74; 278 | 4.45; 166 | 4.45; 157 |
@@ -52,7 +52,7 @@ Both candidates include the small changes below.
 
 In one crowd with a variant on each fetcher, the long-lived threads slept 3.2 times for each piece before, 3.4 times with the socket registered at the workers, and 1.6 times with every lane on the event loop.
 
-**Neither is in use.** The adaptive one saves most on an idle host, but its crowd was never faster than before, and under CPU steal it saved nothing: one thread that loses its core stops everything.
+**Neither was adopted then.** The adaptive one saves most on an idle host, but its crowd was never faster than before, and under CPU steal it saved nothing: one thread that loses its core stops everything.
 Four loops are the better design. The patch starts each loop with its first lane, so a daemon at its limit of threads or descriptors would abort there.
 
 ### Small changes
@@ -94,7 +94,4 @@ That passes could still be fused; that fewer wakeups would make one to one faste
 
 ## What remains
 
-- Start the four loops with the transport, or keep a lane on the workers if its loop cannot start. Then measure them without the small changes, one case at a time.
-- Pieces of 1 MiB for files that no device with `8964bde` needs. Nothing else reaches 2.0 s/GB.
-- A sync of a bounded range, so that reads follow the writes of a slow disk closely.
-- One to one stays at the sum of its passes. The sharer's own copy is 0.7 of about 5 s/GB.
+The four loops are now in use. [Wakeups](wakeups.md) and [slow drives](slow-drives.md) continue this entry.

@@ -1,0 +1,58 @@
+# Drives that are slower than the link
+
+## Problem
+
+In [the studio of 500 machines](studio-of-500-machines.md), disks of 8.4 MB/s behind links of 12 MB/s received 6.3 MB/s, and ended at about 1.5 of their bound. A replica that also fetched was the last of every crowd on slow disks.
+Sampling each loop device once a second showed three causes.
+
+1. **Reads stalled the download.** On ext4 of Linux 7.3, a buffered write waits for every pending direct read. Three threads read 4 MiB each, and submitted again after a single write. So a piece was written for each 12 MiB that were read.
+2. **Each sync covered more than the one before,** by the ratio of the link's rate to the disk's. A chunk is read only after its sync, so the largest sync is still unread at the end.
+3. **A replica writes each piece twice.**
+
+## Changes
+
+| Cause | Change |
+|---|---|
+| 1 | A read behind the writes has at most 8 chunks. After one that took over 8 ms, the waiting writes go first, and only one thread reads. The reads also start at each tick, not in one burst after each checkpoint |
+| 2 | After a sync of over 0.5 s, the next starts at once, and the output's writes are paced at that sync's rate, scaled so that a sync covers a 64th of the file or 32 MiB. One stall of a fast drive delays no write, because its previous sync was fast. The first checkpoints of a small file come earlier |
+| 3 | While syncs are slow, a pin on the output's volume gets one piece in 16, and the rest from the finished output. Without any piece, its sharer would see a stall after 20 s |
+
+## Measurements
+
+Real daemons on a shared host, with ext4 on throttled loop devices. **Each figure is one run.** Every output was verified.
+
+| `bench.one_to_one --mbit-s 300`, time over size / disk rate | `d7e7a08e` | After |
+|---|---|---|
+| 1,100 MB, two fetchers, one of them on a disk of 22 MB/s, no pin | 1.35 | **1.135** |
+| 600 MB, the only fetcher is the replica, on 25 MB/s | 2.76 | **1.59** |
+
+The lag of 128 MiB alone is 0.12 of the first case and 0.22 of the second. In the second, the pin's fill began while the output was still being read, and delayed its last sync. The backlog now lasts until those reads end, which was not timed again here.
+
+| `bench.flash_crowd`, three fetchers at 400 Mbit/s, 600 MB, every disk 40 MB/s; over the link's bound | p50 | Last | `saved` |
+|---|---|---|---|
+| Before | 2.55 | 3.96 | 3.35 |
+| The pin after the output, and the new checkpoints | 2.50 | 3.42 | 4.08 |
+| The new reads and checkpoints | 2.96 | 3.16 | 3.60 |
+| All three, without the pacing | 2.34 | 2.56 | 3.73 |
+
+The sharer found its replica slow and tried others, so two or three of these fetchers wrote a pin. **`saved` is later,** since the pin is read back only after its fill. That is the price of the output's time.
+
+Disks that keep up gain nothing. With four fetchers at 1 Gbit/s, 1,250 MB and no pacing, the last had 1.014 and 1.021 before and 1.016 and 1.012 after at 500 MB/s, and 1.118 and 1.106 against 1.094 and 1.103 at 250 MB/s.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| Read a chunk once the kernel has written it, before the drive's flush; or shorten the lag on a slow drive | Both weaken the evidence on the drives that are most likely to lose a write. The lag is 0.2% of 60 GB |
+| Sync bounded ranges with `msync` | It would keep the member at the link's rate while the page cache lasts, but replaces the call on which durability rests, and only on Linux |
+| A fixed limit on the unsynced bytes | The download would stop and go, and one stall of a fast drive would stop it |
+| Direct writes | They take the shared lock and need no pacing, but expose each stall of the drive, and a rotating disk loses the sorting of its writes |
+
+## What remains
+
+- A file of a few hundred megabytes cannot come within 1.15 on such a disk, because of the lag.
+- A pin that is filled from an output is read back at the end. Checkpoints during the fill would overlap the two. Placement that knows the disks' rates would avoid the case.
+- A pin is not paced, so that a slow store does not hold an output on another volume back.
+- A slow member still serves pieces that have left its cache, which competes with its read-back.
+- The crowd simulator has neither the pacing nor the deferred pin.
+- No rotating disk and no Mac were measured.

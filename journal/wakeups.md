@@ -1,0 +1,68 @@
+# Fewer wakeups for each piece
+
+## Problem
+
+[Two rounds](lane-threads.md) had left a crowd member at 3.4 CPU s/GB against a target of 2.0, and one to one behind rclone. In [a studio of 500 machines](studio-of-500-machines.md), the tail of a flat crowd
+was one-core machines at 80 to 95% of their processor. [The manual](../docs/performance-transfer.md) has the results. **The targets for processor time and for one to one are still missed.**
+
+## Every pass and every wakeup
+
+`perf` of one member of four on ext4 at `3bc27e3`, with AVX-512, on a host so busy that a pass took about 1.6 times as long as on an idle one. One run, in CPU s/GB.
+
+| Work | s/GB | Can it go? |
+|---|---|---|
+| BLAKE3, twice | 0.73 | No: the signed hash, and the digest of what the drive has |
+| AES-GCM: the lane twice, the piece once | 0.66 | No. Lanes already bypass TLS records, and decrypt in place |
+| TCP: copies, page zeroing, the virtual network | about 0.8 | Only with `MSG_ZEROCOPY` on a physical interface |
+| Write, sync, eviction | 0.62 | With direct writes, which [lost](piece-path.md#rejected) |
+| Reads: the read-back, and uploads that miss the cache | about 0.35 | A tenth, by submitting scattered reads together. Not built |
+| Signatures | 0.10 | Half, in larger batches |
+| `futex`, `epoll`, `eventfd`, small messages and all other user code | about 1.8 | In part |
+
+The user code has no function above 0.025. Even `malloc` and the buffer pool show up, which suggests cache misses: each thread wakes to caches that the pieces have emptied. So the last row follows the number of wakeups.
+
+## Options
+
+One build had each option behind an environment variable, on an idle host with 32 cores and no AVX-512. Cells list two runs, and every output was verified. The variants at 1 Gbit/s and one to one
+ran four at a time on separate cores. [wakeups-polling.patch](wakeups-polling.patch) has the switches, for `3437525a`.
+
+| Four fetchers | 1 Gbit/s on tmpfs: a member's CPU s/GB; s | No rate limit on ext4, 8 cores | 10 Gbit/s, 3 GB: s |
+|---|---|---|---|
+| Lanes on the shared workers | 5.34, 4.82; 9.3 | 2.79, 2.98; 5.6, 5.3 | 3.04, 3.15 |
+| **Four loops that poll their own lanes** | 4.97, 4.97; 9.3 | **2.57, 2.72**; 5.1, 4.3 | **2.88, 3.03** |
+| And engine batches of 4 ms, from 100 events in a tick | **3.90, 4.16**; 9.4 | 2.85, 2.92; 5.4, 5.5 | |
+| Four loops, and each thread polls only once in 1 ms (lanes 0.5 ms at 10 Gbit/s) | 5.06, 4.83; 9.4 | 2.84, 3.22; 4.9, 5.5 | 4.50, 4.52 |
+| The same with 4 ms for the engine and 2 ms for lanes | 4.70, 4.34; **14.9** | 3.78, 3.77; **12.8** | |
+| Every lane on the event loop, which polls once in 3 ms | 3.78, 3.82; 9.7 | 2.68, 2.94; 5.2, 5.8 | |
+
+- **Four loops** gain 8% without a rate limit, and 5% of the time at 10 Gbit/s. They start with the transport. With one core, the event loop runs the lanes.
+- **Batches** gain 19% at 1 Gbit/s. Without a rate limit, 4 ms cost 9%, and the RSS rose from 140 to 185 MB, so the members were further apart than their caches. [wakeups-batching.patch](wakeups-batching.patch) therefore waits for the time of ten events, between 1 and 4 ms.
+  **It is not in use:** it adds to the delays from which zones are learned, and `switches` has no valid completion time with it.
+- **Polling at a fixed interval** was meant to remove the wakeups for good. It cost up to 60% of the throughput, probably because a socket then moves one buffer in each interval, and saved nothing beyond the batches.
+- **The sharer's committing thread** was woken for each piece, and now sleeps for 2 ms. One to one on 4 cores: 2.86 and 3.28 s to 2.79 and 3.11 s, which is within the noise between the two series.
+- Pacing the sealing behind uploads from 0.9 instead of 2.7 Gbit/s gave 2.86 and 3.28 against 3.03 and 3.28 s. It would hold the source for the whole upload, and was not adopted.
+
+In studios of real daemons, the loops, the batches and the committing thread together with [the changes for slow drives](slow-drives.md) gave these CPU s/GB of all daemons, for three seeds:
+
+| Studio | Before | After |
+|---|---|---|
+| `flat-sites`, 20 Mbit/s | 36.7, 30.2, 30.8 | 29.4, 28.1, 26.8 |
+| `switches`, 20 Mbit/s | 44.9, 36.2, 43.9 | 38.8, 34.7, 34.5 |
+| `flat-sites`, 200 Mbit/s, 600 MB, each daemon on one core | 12.6, 10.3, 9.2; RSS 74 MB | 9.4, 9.6, 9.5; RSS 62 MB |
+
+My script dropped the completion times of that series. On a saturated host, side by side, the last machine of `flat-sites` had 1.37 and 1.40 before, and 1.36 and 1.42 after. There `switches` timed out with both builds.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Pieces of 1 MiB | No entry, copy or message records the piece size, so `8964bde` accepts no other. Release levels cannot exclude a device that joins with it later, or rolls back. 60 GB has 512 KiB already |
+| The sharer's copy after the upload | It saves 0.6 of 4.9 s/GB one to one. But a fetch ends only with the `Share`, which would then precede the only durable copy, and the user may change the source from then on |
+| `vmsplice` into the socket | It saves the zeroing and the copy. Between two daemons of one host, a page stays in the receiver's queue after its acknowledgement, so the sender cannot tell when to reuse it |
+
+## What stands in the way
+
+One to one, the passes alone are about 4.2 of the 4.9 s/GB without AVX-512, by the rates of the profiles: four hashes, four ciphers, two writes, two reads and TCP. Twice libtorrent's speed on four cores allows 3.5, and 1.5 times rclone's 3.0.
+Those targets need a promise to go. For a member, what remains is direct writes that are submitted in batches, and fewer uploads that miss the cache, which is the choice of pieces.
+
+Wrong guesses: that polling at an interval is batching without its cost, and that a shared host with half of its processor time stolen can compare two variants.
