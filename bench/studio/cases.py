@@ -124,6 +124,16 @@ def build_vpn(scale: StudioScale, rng: Random) -> Studio:
     return studio
 
 
+def build_vpn_group(scale: StudioScale, rng: Random) -> Studio:
+    """Seven machines at home, 60 ms from a flat site of 24 whose label they have. The main job has as many for each site."""
+    studio = create_crowd(scale.create_sites(1, 24, 10, delay_ms=20), 23, scale, rng)
+    links = [Link(rng.uniform(0.04, 0.2), rng.uniform(0.35, 0.6)).scale_rates(scale.node_mbit_s) for _ in range(7)]
+    studio.sites.append(Site(UNLIMITED_LINK, links, 10))
+    for node in studio.list_site_nodes(1):
+        studio.site_labels[node], studio.classes[node], studio.shares[0].arrivals_s[node] = 0, "vpn", 0
+    return studio
+
+
 def build_mixed_rates(
     scale: StudioScale,
     rng: Random,
@@ -154,6 +164,17 @@ def build_late_fast(scale: StudioScale, rng: Random) -> Studio:
     studio = build_mixed_rates(scale, rng)
     for node in sorted(studio.classes)[1::2]:
         studio.classes[node], studio.shares[0].arrivals_s[node] = "late", 0.15 * scale.bound_s
+    return studio
+
+
+def build_distant_fast(scale: StudioScale, rng: Random) -> Studio:
+    """The sites of the main job: six, 25 to 125 ms apart, whose links have the rate of one fast machine."""
+    studio = build_mixed_rates(scale, rng, fast_fraction=0.25, site_sizes=(16, 16, 12, 12, 8, 8), awaits_slow=False)
+    delays_ms = rng.sample((5, 8, 14, 20, 28, 34), 6)
+    studio.sites[:] = [
+        dataclasses.replace(site, wan=scale.create_link(10), delay_ms=delay_ms)
+        for site, delay_ms in zip(studio.sites, delays_ms, strict=True)
+    ]
     return studio
 
 
@@ -368,6 +389,7 @@ CASES: dict[str, Case] = {
     "switches-nested": Case(build_nested_switches),
     "switches-opposite": Case(build_opposite_files),
     "switches-vpn": Case(build_vpn),
+    "vpn-group": Case(build_vpn_group),
     "desks": Case(build_desks),
     "desks-nested": Case(partial(build_desks, is_nested=True)),
     "desks-sharer": Case(partial(build_desks, has_sharer=True)),
@@ -379,6 +401,7 @@ CASES: dict[str, Case] = {
     "fast-2.5x": Case(partial(build_mixed_rates, factor=2.5), StudioScale(10, 72), StudioScale(400, 2500)),
     "fast-majority": create_mixed_case(partial(build_mixed_rates, fast_fraction=0.6, site_sizes=(15, 15, 15))),
     "fast-alone": create_mixed_case(partial(build_mixed_rates, fast_fraction=0)),
+    "fast-distant": create_mixed_case(build_distant_fast),
     "fast-late": create_mixed_case(build_late_fast),
     "fast-only": create_mixed_case(partial(build_mixed_rates, fetching_classes=["fast"])),
     **{f"limit-{limit}": Case(partial(build_limited_members, limit=limit)) for limit in ("lan", "wan", "link")},

@@ -29,7 +29,8 @@ SEAL_MS_PER_MB = 0.4
 DIRTY_FRACTION = 0.04
 PAGE_CACHE_FRACTION = 0.2
 # Huge pages save a quarter of the time of a large studio, whose events visit gigabytes in random order.
-MALLOC_OPTIONS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+# Deep thread caches serve its packets.
+MALLOC_OPTIONS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=4096"}
 
 
 def add_simulator_options(parser: argparse.ArgumentParser) -> None:

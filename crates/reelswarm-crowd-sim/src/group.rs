@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock};
 
+use foldhash::HashMap;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
@@ -49,7 +50,7 @@ pub struct Group {
     pub firewalled_nodes: BTreeSet<usize>,
     /// In the order of the plan's shares.
     pub files: Vec<File>,
-    file_indexes: BTreeMap<SwarmId, usize>,
+    file_indexes: HashMap<SwarmId, usize>,
 }
 
 impl Group {
@@ -63,7 +64,7 @@ impl Group {
             node_labels,
             firewalled_nodes: plan.firewalled_nodes.clone(),
             files: Vec::new(),
-            file_indexes: BTreeMap::new(),
+            file_indexes: HashMap::default(),
         };
         for share in &plan.shares {
             let (sharer, layout) = (share.sharer, PieceLayout::new(share.size_bytes)?);

@@ -18,6 +18,8 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
 
 use self::group::Group;
 use self::plan::Plan;
@@ -26,6 +28,8 @@ use self::site::SiteSimulation;
 
 /// The simulated time between two interim reports.
 const INTERIM_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// The largest site of a studio has more than a sixth of its events, so further threads would only wait for it.
+const MAX_THREAD_COUNT: usize = 6;
 
 pub type ProgressHandler = dyn Fn(&Report) -> anyhow::Result<()>;
 
@@ -39,12 +43,13 @@ pub fn simulate_with_progress(plan: &Plan, handle_progress: Option<&ProgressHand
     let rng = &mut StdRng::seed_from_u64(plan.seed);
     let group = Arc::new(Group::new(plan, rng)?);
     let mut sites = Vec::from_iter((0..plan.sites.len()).map(|index| SiteSimulation::new(plan, &group, index, rng)));
+    let pool = plan.uses_threads.then(|| ThreadPoolBuilder::new().num_threads(MAX_THREAD_COUNT).build()).transpose()?;
     let step = to_duration(plan.compute_min_site_delay_s());
     let (mut end_time, mut report_time) = (Duration::ZERO, INTERIM_REPORT_INTERVAL);
     while end_time < to_duration(plan.timeout_s) && !sites.iter().all(SiteSimulation::is_finished) {
         end_time = sites.iter().map(SiteSimulation::get_next_time).min().expect("a site is unfinished") + step;
-        if plan.uses_threads {
-            std::thread::scope(|scope| sites.iter_mut().for_each(|site| _ = scope.spawn(|| site.run_until(end_time))));
+        if let Some(pool) = &pool {
+            pool.install(|| sites.par_iter_mut().with_max_len(1).for_each(|site| site.run_until(end_time)));
         } else {
             sites.iter_mut().for_each(|site| site.run_until(end_time));
         }

@@ -157,7 +157,7 @@ impl Default for Environment {
 pub struct Plan {
     pub seed: u64,
     pub timeout_s: f64,
-    /// Runs each site on its own thread, which pays only for hundreds of fetchers on fast links with WAN delay.
+    /// Runs the sites on several threads, which pays only for hundreds of fetchers on fast links with WAN delay.
     pub uses_threads: bool,
     pub environment: Environment,
     pub sites: Vec<Site>,

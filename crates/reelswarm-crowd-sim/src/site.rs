@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_proto::swarm::{TICK_INTERVAL, TrafficClass};
@@ -27,8 +28,8 @@ pub struct SiteSimulation {
     /// Both have (node, file index).
     unfinished_fetches: BTreeSet<(usize, usize)>,
     unpublished_holders: Vec<(usize, usize)>,
-    /// For each node of the site, the pieces that it received, by (file index, sender).
-    piece_counts: Vec<BTreeMap<(usize, usize), u32>>,
+    /// The pieces that the nodes of the site received, by (receiver, sender, file index).
+    piece_counts: HashMap<(u32, u32, u32), u32>,
 }
 
 impl SiteSimulation {
@@ -45,7 +46,7 @@ impl SiteSimulation {
             now: Duration::ZERO,
             unfinished_fetches: BTreeSet::new(),
             unpublished_holders: Vec::new(),
-            piece_counts: vec![BTreeMap::new(); nodes.len()],
+            piece_counts: HashMap::default(),
         };
         nodes.for_each(|node| site.schedule_node(plan, node, rng));
         site
@@ -124,7 +125,7 @@ impl SiteSimulation {
             while let Some((node, peer, event)) = context.network.poll_peer_event(context.now_s) {
                 if let PeerEvent::Piece(header) = &event {
                     let file_index = self.group.get_file_index(header.swarm_id);
-                    *self.piece_counts[node - self.first_node].entry((file_index, peer)).or_default() += 1;
+                    *self.piece_counts.entry((node as u32, peer as u32, file_index as u32)).or_default() += 1;
                 }
                 self.daemons[node - self.first_node].handle_peer_event(peer, event, context);
             }
@@ -142,9 +143,9 @@ impl SiteSimulation {
         }
         for (node, daemon) in (self.first_node..).zip(&self.daemons) {
             daemon.add_to_report(&self.group, self.network.get_node_state(node) == NodeState::Killed, report);
-            for (&(file_index, sender), &count) in &self.piece_counts[node - self.first_node] {
-                report.shares[file_index].piece_counts.push((sender, node, count));
-            }
+        }
+        for (&(receiver, sender, file_index), &count) in BTreeMap::from_iter(&self.piece_counts) {
+            report.shares[file_index as usize].piece_counts.push((sender as usize, receiver as usize, count));
         }
         self.network.router.add_to_report(report);
     }

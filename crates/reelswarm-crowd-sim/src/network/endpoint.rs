@@ -104,6 +104,13 @@ impl Endpoint {
             }
         } else {
             let tls_bytes = frame_bytes + frame_bytes.div_ceil(TLS_RECORD_BYTES) * TLS_OVERHEAD_BYTES;
+            let Connection { sender, has_pacing_timer, next_send_s, .. } = &mut self.connections[0];
+            // Most frames are short messages on an idle connection, and each queue that they skip saves a cache miss.
+            if sender.can_send_at_once(tls_bytes, &frame) && !*has_pacing_timer && context.now_s >= *next_send_s {
+                let mut packet = Packet::new(PacketKind::Data, self.address, self.peer_address, 0, context.now_s);
+                packet.batch = Some(sender.send_message(tls_bytes, frame, context.now_s));
+                return context.router.forward_packet(packet, context.now_s);
+            }
             self.primary_queues[usize::from(is_piece)].push_back((tls_bytes, frame));
             self.flush_connection(0, context);
         }
@@ -232,14 +239,14 @@ impl Endpoint {
                 self.lane_open_s = Some(context.now_s);
             }
         }
-        self.receivers[flow_index].receive_batch(batch);
+        let mut first_frame = self.receivers[flow_index].receive_batch(batch);
         if batch.delivery_state.is_some() {
             // The sender measures the round trip of one segment, not of the batch.
             batch.send_s += duration_s;
             packet.convert_to_reply(PacketKind::Acknowledgement, context.now_s);
             context.router.forward_packet(packet, context.now_s);
         }
-        while let Some(frame) = self.receivers[flow_index].read_frame() {
+        while let Some(frame) = first_frame.take().or_else(|| self.receivers[flow_index].read_frame()) {
             let (node, peer) = (self.address.node, self.peer_address.node);
             match frame {
                 Frame::Message(message) => context.peer_events.push_back((node, peer, PeerEvent::Message(message))),

@@ -43,19 +43,25 @@ impl FlowSender {
     }
 
     pub fn write_frame(&mut self, frame_bytes: usize, frame: Frame) {
-        if self.frames.is_empty() {
-            self.application_limit_bytes = self.delivery_state.delivered_bytes + self.unacknowledged_bytes;
-            self.delivery_state.is_application_limited = true;
-        }
-        self.written_offset += frame_bytes;
+        self.record_write(frame_bytes);
         self.frames.push_back((self.written_offset, frame));
+    }
+
+    pub fn can_send_at_once(&self, frame_bytes: usize, frame: &Frame) -> bool {
+        self.frames.is_empty() && is_short_message(frame_bytes, frame)
+    }
+
+    /// Writes and sends a frame for which [`Self::can_send_at_once`] holds.
+    pub fn send_message(&mut self, frame_bytes: usize, frame: Frame, now_s: f64) -> Batch {
+        self.record_write(frame_bytes);
+        self.create_batch(frame_bytes, Some(frame), None, now_s)
     }
 
     /// Returns the next batch of segments that the congestion window allows.
     pub fn send_batch(&mut self, max_bytes: usize, now_s: f64) -> Option<Batch> {
         let (end_offset, frame) = self.frames.front()?;
         let (mut batch_bytes, mut delivery_state) = (end_offset - self.sent_offset, None);
-        if batch_bytes > MAX_SHORT_MESSAGE_BYTES || matches!(frame, Frame::Piece(_)) {
+        if !is_short_message(batch_bytes, frame) {
             if self.unacknowledged_bytes == 0 {
                 self.delivery_state.delivery_s = now_s;
                 if now_s > self.last_send_s + self.get_retransmission_timeout_s() {
@@ -74,18 +80,9 @@ impl FlowSender {
             self.unacknowledged_bytes += batch_bytes;
             delivery_state = Some(self.delivery_state);
         }
-        let range = self.sent_offset..self.sent_offset + batch_bytes;
-        (self.sent_offset, self.last_send_s) = (range.end, now_s);
-        let frame = self.frames.pop_front_if(|(end_offset, _)| *end_offset == range.end).map(|(_, frame)| frame);
-        Some(Batch {
-            range,
-            frame,
-            delivery_state,
-            first_send_s: now_s,
-            send_s: now_s,
-            has_lost_segment: false,
-            retransmission_count: 0,
-        })
+        let batch_end = self.sent_offset + batch_bytes;
+        let frame = self.frames.pop_front_if(|(end_offset, _)| *end_offset == batch_end).map(|(_, frame)| frame);
+        Some(self.create_batch(batch_bytes, frame, delivery_state, now_s))
     }
 
     pub fn handle_acknowledgement(&mut self, batch: &Batch, now_s: f64) {
@@ -122,22 +119,60 @@ impl FlowSender {
         now_s.max(batch.send_s + delay_s)
     }
 
+    fn record_write(&mut self, frame_bytes: usize) {
+        if self.frames.is_empty() {
+            self.application_limit_bytes = self.delivery_state.delivered_bytes + self.unacknowledged_bytes;
+            self.delivery_state.is_application_limited = true;
+        }
+        self.written_offset += frame_bytes;
+    }
+
+    fn create_batch(
+        &mut self,
+        batch_bytes: usize,
+        frame: Option<Frame>,
+        delivery_state: Option<DeliveryState>,
+        now_s: f64,
+    ) -> Batch {
+        let range = self.sent_offset..self.sent_offset + batch_bytes;
+        (self.sent_offset, self.last_send_s) = (range.end, now_s);
+        Batch {
+            range,
+            frame,
+            delivery_state,
+            first_send_s: now_s,
+            send_s: now_s,
+            has_lost_segment: false,
+            retransmission_count: 0,
+        }
+    }
+
     fn get_retransmission_timeout_s(&self) -> f64 {
         self.round_trip_s + self.round_trip_s.max(MIN_RETRANSMISSION_TIMEOUT_S)
     }
 }
 
+fn is_short_message(byte_count: usize, frame: &Frame) -> bool {
+    byte_count <= MAX_SHORT_MESSAGE_BYTES && !matches!(frame, Frame::Piece(_))
+}
+
 #[derive(Default)]
 pub struct FlowReceiver {
     received_offset: usize,
-    /// The start offset, end offset and frame of each batch that is not read yet, in order.
+    /// The start offset, end offset and frame of each batch that has overtaken an earlier one, in order.
     batches: VecDeque<(usize, usize, Option<Frame>)>,
 }
 
 impl FlowReceiver {
-    pub fn receive_batch(&mut self, batch: &mut Batch) {
+    /// Returns the first frame that has become readable. [`Self::read_frame`] returns the others.
+    pub fn receive_batch(&mut self, batch: &mut Batch) -> Option<Frame> {
+        if batch.range.start == self.received_offset {
+            self.received_offset = batch.range.end;
+            return batch.frame.take().or_else(|| self.read_frame());
+        }
         let index = self.batches.partition_point(|(start_offset, ..)| *start_offset < batch.range.start);
         self.batches.insert(index, (batch.range.start, batch.range.end, batch.frame.take()));
+        None
     }
 
     pub fn read_frame(&mut self) -> Option<Frame> {
