@@ -104,3 +104,18 @@ fn relays_supply_several_stripes_to_devices_behind_firewalls() {
     // Three stripes for six devices are 2.25 copies.
     assert!(copy_count > 2.25, "copy_count={copy_count}");
 }
+
+#[test]
+fn machines_on_a_vpn_do_not_depend_on_each_others_uplinks() {
+    let studio = Site { node_links: vec![create_link(100.0); 16], delay_ms: 20.0, ..Site::default() };
+    let home_link = LinkRates { up_mbit_s: 10.0, down_mbit_s: 50.0 };
+    let homes = Site { node_links: vec![home_link; 6], delay_ms: 10.0, ..Site::default() };
+    let arrivals_s = (1..22).map(|node| (node, 0.0)).collect();
+    let shares = vec![Share { size_bytes: 200_000_000, arrivals_s, replica: Some(1), ..Share::default() }];
+    let site_labels = (16..22).map(|node| (node, 0)).collect();
+    // The bound of the homes is 33 s, and their uplinks would need 140 s.
+    let plan = Plan { seed: 1, timeout_s: 80.0, sites: vec![studio, homes], site_labels, shares, ..Plan::default() };
+    let report = simulate_plan(&plan).unwrap().shares.remove(0);
+    let completions_s = Vec::from_iter(report.fetches.values().map(|fetch| fetch.completion_s));
+    assert!(completions_s.iter().all(Option::is_some), "{completions_s:?}");
+}

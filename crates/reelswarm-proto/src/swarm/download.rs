@@ -26,6 +26,8 @@ const MIN_IDLE_SECONDS: f64 = 0.3;
 const IDLE_ROUND_TRIPS: f64 = 4.0;
 /// A relay claims only pieces that at least this many neighbours in its zone lack.
 const MIN_RELAY_RECEIVER_COUNT: usize = 3;
+/// On a VPN, each offer takes a round trip to replace a declined one, so a window that fits the path is rarely full.
+const REMOTE_WINDOW_FACTOR: usize = 2;
 
 impl Exchange {
     /// Returns whether the piece is needed. If so, the driver verifies it and reports the result.
@@ -92,6 +94,9 @@ impl Exchange {
                 .map(|route| context.downlink.compute_window_size(self.swarm_id, route, context.now));
             // Claims wait behind this device's uploads, so a smaller window would download less than it uploads.
             let mesh_size = mesh_size.max(self.compute_upload_window_size(Route::Mesh, context));
+            let can_grow =
+                self.is_remote && !context.downlink.is_saturated(self.layout.piece_bytes() as f64, context.now);
+            let mesh_size = if can_grow { REMOTE_WINDOW_FACTOR * mesh_size } else { mesh_size };
             while claim_counts.iter().sum::<usize>() + self.picker.storing_count() < self.max_buffered_count
                 && let Some(peer_index) = self.select_sender(
                     senders,

@@ -102,6 +102,8 @@ pub struct Exchange {
     pub is_mesh_stalled: bool,
     /// The uploads of such a fetcher add little to its site, and their queue delays the claims that drive its download.
     pub has_slow_uplink: bool,
+    /// Whether it is on a VPN: its faster neighbours are beyond the round trip of any LAN.
+    pub is_remote: bool,
     /// Whether it neither offers nor claims pieces, because the log has a backlog.
     pub is_yielding: bool,
     pub delta_mode: DeltaMode,
@@ -159,6 +161,7 @@ impl Exchange {
             foreign_pieces: None,
             is_mesh_stalled: false,
             has_slow_uplink: false,
+            is_remote: false,
             is_yielding: false,
             delta_mode: DeltaMode::None,
             max_buffered_count: MIN_BUFFERED_COUNT,
@@ -415,13 +418,15 @@ impl Exchange {
             / neighbour_count.max(1) as f64;
         let crowd_rate = neighbour_rate.max(context.downlink.rate().get_peak_rate(now));
         // A fast uplink carries little while all its receivers are slow, and their queues look like its own.
-        let is_slow = uplink.rate().get_rate(now).max(self.capacity.get_peak_rate(Direction::Up))
-            < SLOW_UPLINK_RATIO * crowd_rate
+        let upload_rate = uplink.rate().get_rate(now).max(self.capacity.get_peak_rate(Direction::Up));
+        // Machines at home look like one zone, in which their uplinks hold every download to the same low rate.
+        let is_slow = (self.is_remote || upload_rate < SLOW_UPLINK_RATIO * crowd_rate)
             && uplink.is_overloaded(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
         self.slow_fraction.add_sample(is_slow.into());
         let threshold = if self.has_slow_uplink { SLOW_END_FRACTION } else { SLOW_START_FRACTION };
-        // An uplink seems to recover once it carries less. With relays, nothing is gained by trying it again.
-        self.has_slow_uplink = self.slow_fraction.value() > threshold || (self.has_slow_uplink && self.has_relay());
+        // An uplink seems to recover once it carries less. With relays or on a VPN, nothing is gained by trying it again.
+        self.has_slow_uplink =
+            self.slow_fraction.value() > threshold || (self.has_slow_uplink && (self.is_remote || self.has_relay()));
     }
 
     fn update_routes(&mut self, context: &mut Context<'_>) {

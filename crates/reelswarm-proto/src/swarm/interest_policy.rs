@@ -14,9 +14,11 @@ use crate::version::Appended;
 #[derive(Clone, Copy, PartialEq)]
 pub struct InterestPolicy {
     is_source: bool,
+    piece_count: u32,
     is_fetching: bool,
     ignores_zones: bool,
     ignores_relays: bool,
+    imports_backlog: bool,
     mesh_stripes: Stripes,
     import_stripes: Stripes,
     zone_stripes: Stripes,
@@ -36,12 +38,17 @@ impl InterestPolicy {
         let stripes = match (self.is_fetching, peer.is_mesh()) {
             (false, _) => Stripes::NONE,
             _ if peer.is_relay && self.ignores_relays => Stripes::NONE,
+            // A site whose fetchers are all in one zone has no zone importers, but may have a holder in another zone.
             _ if peer.is_in_other_zone && !peer.is_probed() && !self.ignores_zones => {
-                self.zone_stripes.union(peer.backlog_stripes)
+                let is_holder = peer.is_holder(self.piece_count);
+                let site_stripes = if is_holder { self.import_stripes } else { Stripes::NONE };
+                self.zone_stripes.union(site_stripes).union(peer.backlog_stripes)
             }
             // One stripe does not fill a relay's uplink in a small site, and such a neighbour has uploads to spare.
             (true, true) if peer.is_indirect => Stripes::ALL,
             (true, true) => self.mesh_stripes,
+            // The source would send it first copies, which the importers of those stripes could not get from it.
+            (true, false) if self.imports_backlog && !peer.is_source && peer.rate_order.is_ge() => Stripes::ALL,
             (true, false) => self.import_stripes,
         };
         let interest = Interest { stripes, demand: self.demand, has_slow_uplink: self.has_slow_uplink };
@@ -59,9 +66,11 @@ impl Exchange {
     pub fn update_interests(&mut self) {
         let policy = InterestPolicy {
             is_source: self.is_source,
+            piece_count: self.layout.piece_count(),
             is_fetching: self.is_fetching(),
             ignores_zones: self.ignores_zones(),
             ignores_relays: self.delta_mode == DeltaMode::Rebuilding,
+            imports_backlog: self.supply.imports_backlog,
             mesh_stripes: self.mesh_stripes,
             import_stripes: self.import_stripes,
             zone_stripes: self.zone_stripes,

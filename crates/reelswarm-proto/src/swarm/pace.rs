@@ -140,7 +140,10 @@ impl Exchange {
             let previous_count = peer.sampled_count.take();
             if peer.is_open && peer.is_fetching() && !(has_zone && peer.is_in_other_zone) {
                 peer.sampled_count = Some(peer.pieces.len());
-                gains.extend(previous_count.map(|count| peer.pieces.len().saturating_sub(count)));
+                // A slower neighbour with fewer pieces has little to give, and announces seconds of gains at once.
+                let is_trailing = peer.rate_order.is_lt() && peer.pieces.len() < self.stored_pieces.len();
+                let gain = previous_count.map(|count| peer.pieces.len().saturating_sub(count));
+                gains.extend(gain.map(|gain| if is_trailing { 0 } else { gain }));
                 has_reference |= !peer.get_profile().spares_uplink;
             }
         });

@@ -7,10 +7,13 @@ use super::exchange::Exchange;
 use super::peer::Peer;
 use super::piece_set::{STRIPE_COUNT, Stripes};
 use super::profile::{Profile, ZoneId};
+use super::window::MAX_LAN_ROUND_TRIP_SECONDS;
 
 const MAX_SITE_LAG_SECONDS: f64 = 0.5;
 /// One very late piece must not disable the timeout, so a sample is at most this many times the mean.
 const MAX_LATENCY_GROWTH: f64 = 3.0;
+/// A device is remote if this many more of its faster neighbours are distant than near. A queue can hide a few near ones.
+const MIN_DISTANT_MAJORITY: i32 = 5;
 
 impl Exchange {
     pub fn set_zone(&mut self, zone: ZoneId, context: &mut Context<'_>) {
@@ -63,6 +66,14 @@ impl Exchange {
             let is_supplied = !profile.is_starved && !peer.interest.has_slow_uplink;
             peer.is_deferred = is_slower && profile.is_slower_than(top_rate) && is_supplied;
         }
+        let faster_neighbours = self.peers.iter().filter(|peer| peer.is_mesh() && peer.rate_order.is_gt());
+        let round_trips = faster_neighbours.filter_map(|peer| {
+            // Until a peer has answered an offer, its round trip includes the transfer of a piece.
+            let link = context.links.get_link(peer.id);
+            (link.answer_latency_seconds() > 0.0).then(|| link.round_trip_seconds())
+        });
+        let distance_votes = round_trips.map(|seconds| if seconds > MAX_LAN_ROUND_TRIP_SECONDS { 1 } else { -1 });
+        self.is_remote = distance_votes.sum::<i32>() >= MIN_DISTANT_MAJORITY;
         // A relay is only as fast as it is fed, so its rate counts only where fetchers are slower too.
         if !self.peers.iter().any(|peer| peer.is_deferred && !peer.is_relay) {
             self.peers.iter_mut().for_each(|peer| peer.is_deferred = false);

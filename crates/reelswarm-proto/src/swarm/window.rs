@@ -26,7 +26,7 @@ const MAX_QUEUE_SECONDS: f64 = 0.45;
 const LOSSY_PATH_ROUND_TRIPS: f64 = 20.0;
 const LOSSY_PATH_QUEUE_SECONDS: f64 = 0.05;
 /// A neighbour beyond this round trip is on a VPN. Its lanes are mostly idle, so each piece takes a slow start.
-const MAX_LAN_ROUND_TRIP_SECONDS: f64 = 0.015;
+pub const MAX_LAN_ROUND_TRIP_SECONDS: f64 = 0.015;
 const SLOW_START_ROUND_TRIPS: f64 = 8.0;
 /// A mesh that is limited by CPU time has no queue at its links, and would otherwise fill the memory with claims.
 const MAX_MESH_TRANSIT_WINDOWS: f64 = 3.0;

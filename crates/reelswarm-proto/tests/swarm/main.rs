@@ -9,3 +9,4 @@ mod readers;
 mod relays;
 mod requested_pieces;
 mod site_links;
+mod zones;

@@ -9,8 +9,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
 use reelswarm_proto::swarm::{
-    PieceHeader, PieceRequest, RateLevel, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL,
-    TrafficClass, TrafficLimits,
+    LearnedLink, PieceHeader, PieceRequest, RateLevel, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage,
+    TICK_INTERVAL, TrafficClass, TrafficLimits, ZoneId,
 };
 
 pub const UPLOAD_BYTES_PER_SECOND: u64 = 1_000_000;
@@ -161,6 +161,10 @@ impl Network {
             events: BTreeMap::from([((TICK_INTERVAL, 0), Event::Tick)]),
             event_count: 0,
         }
+    }
+
+    pub fn set_zone(&mut self, node_index: usize, zone: ZoneId) {
+        self.nodes[node_index].swarm.set_learned_link(LearnedLink { zone, ..LearnedLink::default() });
     }
 
     pub fn start_fetch(&mut self, fetcher: usize) {
