@@ -125,7 +125,7 @@ def build_vpn(scale: StudioScale, rng: Random) -> Studio:
 
 
 def build_vpn_group(scale: StudioScale, rng: Random) -> Studio:
-    """Seven machines at home, 60 ms from a flat site of 24 whose label they have. The main job has as many for each site."""
+    """Seven machines at home, 60 ms from a flat site of 24 whose label they have, as in the main job."""
     studio = create_crowd(scale.create_sites(1, 24, 10, delay_ms=20), 23, scale, rng)
     links = [Link(rng.uniform(0.04, 0.2), rng.uniform(0.35, 0.6)).scale_rates(scale.node_mbit_s) for _ in range(7)]
     studio.sites.append(Site(UNLIMITED_LINK, links, 10))
