@@ -149,6 +149,21 @@ So `narrow-urgent` had two outcomes: the crowd lost 40%, or priority had no effe
 Real daemons ran only on saturated cores, so they neither confirm nor refute this. In one run each, the cut of `wide-urgent` had 2.35 before and 2.26 after.
 That of `narrow-urgent` had 0.99 and 1.20, while the median small fetch went from 37 to 4.3.
 
+### Two further attempts
+
+Neither is in use: each gains little, and neither has run on real daemons, which [contradicted the simulator](unreachable-devices.md#the-limit-and-reaching-it) on a similar change of the windows.
+[The patch](site-link-budget-short-queues.patch) has both, with the first behind the switches of its experiment. Simulated at the scale of real runs, means of seeds 1 to 4.
+
+| Change | `narrow` | `narrow-late` | `narrow-urgent`: the cut; the median and the last small fetch | `wide-urgent` |
+|---|---|---|---|---|
+| None | 1.22 | 1.50 | 1.10; 6.1, 12.4 | 1.23 |
+| The least import window shrinks to a tenth as the messages' delay beyond the device's own link reaches 20 ms | 1.18 | 1.35 | 1.10; 5.3, 7.2 | 1.33 |
+| That, and the lower classes yield 80% instead of half | 1.19 | 1.33 | 1.17; 4.7, 8.2 | 1.35 |
+| No experiment while a new class adds to the settled total of the others. Seeds 1 to 8 for `wide-urgent`, which had 1.22 | Unchanged | Unchanged | Unchanged | 1.17 |
+
+The trace of `narrow-late` shows four fetches with 3.5 s of the link in flight, which the allocator cannot take back. The cut of `narrow-urgent` has 1.10 where it has 1.05 alone, so the small fetches cost it 5% beyond their own bytes.
+Without "settled", the last rule took the ramp of flows that start together for room, and `narrow` rose to 1.43.
+
 ## Second copies in the peak hour
 
 `peak-hour`, medians of seeds 1 to 4, with the simulator's earlier choice of replicas, which puts each in another site. The last column is `narrow-replicas` with a cut of priority 0.
