@@ -87,7 +87,8 @@ Release builds without LTO on an idle host of 32 cores, alternating, with 41 to 
 | The studio's fetchers beside 32 homes | 1.30, 1.29, 1.29 | 1.32, 1.29, 1.32 |
 | The sharer behind NAT | 1.29, 1.32, 1.32 | 1.30, 1.33, 1.35 |
 
-So only suppliers and the indirect devices that feed them have it, and a group without indirect devices runs as before.
+So only suppliers and the indirect devices that feed them have it, and a group without indirect devices runs as before. The simulator gives `firewalls` 1.185 either way (seeds 1000 to 1003).
+The final rules ran once on real daemons, together with the source's limit of the next section, and had 1.22 for seed 1002.
 
 ## The duplicates of a sharer
 
