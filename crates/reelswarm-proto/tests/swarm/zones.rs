@@ -14,8 +14,9 @@ fn last_fetcher_of_a_site_takes_its_pieces_from_a_holder_in_another_zone() {
     network.set_zone(early, ZoneId(1));
     network.set_zone(late, ZoneId(2));
     network.start_fetch(early);
-    network.advance_clock(Duration::from_secs(15));
+    network.run_until(|network| network.is_complete(early));
     network.start_fetch(late);
-    network.advance_clock(Duration::from_secs(30));
+    // The holder needs 20 s for one copy.
+    network.advance_clock(Duration::from_secs(23));
     assert!(network.is_complete(late), "stored_count={}", network.count_stored_pieces(late));
 }
