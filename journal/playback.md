@@ -109,7 +109,7 @@ all other changes since `3bc27e3`, so that rise needs a run on idle cores.
 
 ### With an adaptive limit at the source
 
-**None of this is in use.** A limit on the source's pieces in flight that shrinks while its uplink is full removed most of the stalls, but cost `switches` 0.06 on real daemons. The patches below go on top of it.
+**None of this is in use.** [A limit on the source's pieces in flight](source-flight-limit.md) that shrinks while its uplink is full removed most of the stalls, but cost `switches` 0.06 on real daemons. The patches below go on top of it.
 It starts only once the uplink has been full, and the remaining stalls arise in the first three seconds. Real daemons of release builds without LTO, on 6 cores of a loaded host: 27 fetchers and
 3 viewers at 60 Mbit/s, with 68 or 72 MB and no added delay. A cell has the longest stall of each crowd, in seconds. Above 0.5 s, a viewer counts as stalled.
 

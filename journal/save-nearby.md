@@ -126,7 +126,7 @@ Each build draws other incidents, and that noise exceeds every difference here.
 
 - Complete the sixteen runs and the 10,000 seeds, and trace seed 1740.
 - The crowd simulator still puts the replica in another site. [A patch](save-nearby-crowd-sim.patch) makes it choose a near one and adds the later copy. With it, two of twelve scenarios exceeded their limits on one seed:
-  the last fetcher of `dozen-limited-pairs` (1.74 against 1.7) and the median of `peak-hour` (1.86 against 1.8). Whether that is noise or the cost of the second transfer is open.
+  the last fetcher of `dozen-limited-pairs` (1.74 against 1.7) and the median of `peak-hour` (1.86 against 1.8). In `peak-hour` it is [the cost of the second transfer](simulated-full-size.md#what-remains).
 - `saved` beside a crowd at full size, and the studios `limit-lan` and `fast-10x`, have not run again.
 - Uploads and relaying should count as load in the report.
 - The simulated year has no check that a file reaches a second site, and no fault that destroys a site. No fault test adds a storage device.
