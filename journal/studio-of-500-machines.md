@@ -59,3 +59,7 @@ The second trial ended before a slow disk could finish.
 
 **The tail of 53 s is processor time.** Each of the last 15 machines had its only core 74 to 95% busy: 9 to 22% for the daemon, 18 to 61% for other tenants, and the rest for the tunnel and the sampler.
 The last of the 229 machines that lost under 15% had 1.12. The other shares now meet their target.
+
+## After the changes
+
+The question: do the new rules for merging zones, the source's limit of pieces in flight and the changes for slow drives close those gaps on separate machines, with the same seeds?
