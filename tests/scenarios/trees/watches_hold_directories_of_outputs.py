@@ -41,7 +41,8 @@ def run_scenario(world):
         for directory in directories:
             expected.append(name := f"zz{len(expected)}.bin")
             write_file(f"{directory}/{name}")
-        require(lib.wait(lambda: set(expected[-2:]) <= set(list_visible_names(ben)), 60), ben.get("watches"))
+        # A watch seals several items at once, so an expected item can be listed after the markers.
+        require(lib.wait(lambda: set(expected) <= set(list_visible_names(ben)), 60), ben.get("watches"))
         world.expect(list_visible_names(ben) == sorted(expected), claim, list_visible_names(ben))
 
     for name in ["day1/clip.bin", *(f"plates/plate.{number:04}.ari" for number in range(20))]:
