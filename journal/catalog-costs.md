@@ -35,11 +35,35 @@ It created a job for every match at once, up to the limit of the queue: `8964bde
 
 Its two daemons could not be a quorum of 2,000 devices, and stayed `isolated`. The server is now the only storage device of the generated group.
 
+Three alternating trials of `d7e7a08e` and `8964bde` on one host had the same times, within their ranges: 0.88 and 0.87 s for a restart, 4.2 s for a rejoin, and 4.9 and 5.0 s from an empty database. So the host had caused the
+slower figures that were seen before. The RSS is 8 to 11 MB higher, and that of `8964bde` was itself 10 to 19 MB above the table that it had published. Neither cause was traced.
+
+## The memory of a storage device
+
+One stored group with 33,283 pins on the device. Each cell has two or more runs. The new builds had no link-time optimization, so their times are not comparable, and they map 2.5 MB less of their binary.
+
+| Build | Peak RSS after a start, MB | After nine `at-risk` |
+|---|---|---|
+| `d7e7a08e` | 152 to 153 | 215 to 237 |
+| No `Plan` for an idle file; `at-risk` describes only the key holders of files that it may list | 132 | 155 to 159 |
+| Also: each `CopyState` in a box, and no list of all directory entries at the start | 132 to 133 | 156 to 160 |
+
+The last row was my guess that temporary vectors had set the peak. It gained nothing, and is not in the code. The time of `at-risk` did not change, since it still derives the key holders of every file.
+
+The start has no single cause. Of its processor time, 40% is the evaluation of every pin once the device is ready, 19% the construction of the replica with a first evaluation, 14% the inspection of the copies and 6% the database.
+A fifth of all of it is the lookup of a file in the log, which hashes the ID and misses the cache. One second would need a start that evaluates idle pins lazily.
+
+## A join
+
+Every entry about a device made each daemon rebuild the planner and the view of the group, with several hash lookups for each device. A join has three or more such entries, so a roll-out cost the cube of the group's size.
+1,000 daemons joined in 118 s on 32 cores, and 2,000 had not after 420 s, with every core busy. Both views are now updated by device, and the log iterates over its devices without lookups.
+In a profile of 300 enrolling daemons, those functions had over 10% of the samples, and are now absent from the first fifty. The total time at that size did not fall (54 s before; 45 and 69 s after, on a noisy host). The rest is flat: signatures, TLS handshakes (about 40 connections for each device) and the kernel.
+
+JOINRESULT
+
 ## What remains
 
-- The start is now mostly the evaluation of each idle pin, and cache misses in the log. Every pin also keeps a `Plan`, which the balancer samples.
-- `at-risk` takes 0.5 s, and the RSS was above 210 MB after nine such calls. Removing a storage device still evaluates all files that it held.
-- A watch's share writes 0.17 MB with 50,000 items, and 0.14 MB with 1,000, so most of it is not the state. A later run without LTO had 0.185 MB.
-  In a trace of 15 s of a debug build that shared a tree, the database took 4.9 MB, the state 0.13 MB and the sockets 0.4 MB. The target of 0.1 MB therefore needs fewer transactions for each share, which was not attempted.
-- The published table of the reference index is not replaced. Five trials at `ebb96e59`, beside other benchmarks, were slower and larger: 1.2 s to restart after a kill, 8.1 s from an empty database, and 148 MB after a rejoin. `8964bde` was not run beside them, except that both have 85 MB of heap after a start.
-- 2,000 daemons have not run.
+- The start, as above. Removing a storage device still evaluates all files that it held.
+- `OutputStore::has_record` lists the whole store directory.
+- A watch's share writes 0.17 MB with 50,000 items, and 0.14 MB with 1,000, so most of it is not the state.
+- The tenfold histories of the reference index have not run again.

@@ -95,18 +95,17 @@ The old release would have lost more of those files, since its links carried mor
 
 ## Simulated years
 
-The sixteen runs are **incomplete**: they were stopped after an hour on a loaded host. They ran the placement of `72eafaa6`, without its shortcut for idle files.
+All sixteen runs have ended without a lost file. The first five ran the placement of `72eafaa6`, and the others that of `d7e7a08e`. None has the three changes of [the second look](#a-second-look).
 
-| Seeds | Days | Result |
+| Seeds | Rereads for each sealed byte | Other violations |
 |---|---|---|
-| 1, 42, 45, 2002, 2003 | 365 | No file lost. Only `ExcessiveRereads`: 10.6, 12.4, 13.4, 13.6 and 11.9. Seed 1 had 17.5 before |
-| 36, 40, 2001, 2004, 2005, 2006 | 340, 313, 313, 270, 218, 170 | No violation so far |
-| The studio, 1009 | 23 of 30 | No violation so far. Rereads 3.7 |
-| 0, 2007, 2008, 2009 | | Not started |
+| 1, 42, 45, 2002, 2003 | 10.6, 12.4, 13.4, 13.6, 11.9. Seed 1 had 17.5 before | None |
+| 0, 36, 40, 2001 | 18.3, 17.1, 12.7, 12.7 | `VolumeFull` on one machine of seed 36, not traced |
+| 2004 to 2009 | 9.2, 11.9, 11.0, 12.5, 18.0, 14.8 | None |
+| The studio, 1009, for 30 days | 3.7 | None |
 
-Seeds 0 to 2,253 of the fault simulator, of the usual 10,000, lost no saved file. **Seed 1740 has a violation that is not fixed:** a share that was never saved, and whose key epoch
-the log lacks, keeps one of two pins. No device pins a file without its epochs, so its replicas fetch it and are cancelled again and again. Why the share does not fail was not traced.
-The short fault test passed on real daemons with seed 1.
+Seeds 0 to 2,253 of the fault simulator lost no saved file, and seed 1740 showed [a bug](bugs/keys/pin-without-its-rekey-is-never-repaired.md). With its fix and the other two changes,
+SEEDRANGES give no violation. A seed takes about a second of processor time, and the host had no more to spare.
 
 **The rereads are not halved.** Counters by cause, over 90 days of six seeds, show why. Of 5 to 10 bytes read for each sealed byte, 4.4 to 6 are the first read of a new pin, which no pin may skip, and up to
 1.9 more are cached copies that become pins. Releases account for 0.4 to 2. Halving needs half as many pins, and these groups have an incident every six days. Saving nearby adds a pin in a site without storage, and so does the third pin beside
@@ -122,13 +121,33 @@ Each build draws other incidents, and that noise exceeds every difference here.
 
 **One check changed.** `SurplusPin` allows one further pin if all storage pins of a file are in one site and a pin is in another. Every other count and limit is the same.
 
+## A second look
+
+Someone who had not written the placement ran it on real daemons, and read the pins from the disks every 15 s. No file had fewer than two pins, and each was fetched intact at the end.
+
+| Case, with 48 files on two storage devices | Result |
+|---|---|
+| Three are added at once, one with room for four files; eight files are retracted during the moves; a new one is drained and removed | 16 to 24 pins on each large device within 30 s. Afterwards the only device of its site has 36 of 80, as the order of sets demands |
+| The same with `8964bde` on one storage device | It keeps all its pins, and the others share the rest |
+| One is added; a source gets its disk from before the moves; the new one's store is deleted | Repaired within 15 s, near first. **The restored device gave away about ten more pins before its 15 surplus ones ended**, since those count as usage |
+
+The fault test's new scenario `storage` passed five rounds with 105 faults, on two seeds.
+
+The balancer moved one pin twice in a test, after an unrelated change had shifted the random numbers. While several devices give pins away, each one's mean is uncertain, and a device just below it was a target for the files
+that the new device already had. Only the emptiest device, and those more than a tenth below the mean, are now targets.
+
+**`saved` beside a crowd is mostly not a matter of placement.** On 500 machines, ten other shares took 2.7 times their bound at the median, and 25 times at worst. Eight of their sharers were fetching the cut, and their uplinks
+served it too. A first replica has a quarter of that crowd's weight there, which alone allows a ratio of 5. The slowest sharer also served several other devices. Whether those were fetchers or
+trials was not established. One more run of `busy_replicas crowd`, on a noisy host, gave 1.8 and 4.0.
+
 ## What remains
 
-- Complete the sixteen runs and the 10,000 seeds, and trace seed 1740.
+- Complete the 10,000 seeds, and repeat the sixteen runs on one commit.
+- Try an equal weight for a first replica on the uplink of a crowd's member (`MIN_REPLICA_WEIGHTS`), on real machines. [Earlier trials](contention.md#the-weight-of-data-at-risk) found little cost there.
 - The crowd simulator still puts the replica in another site. [A patch](save-nearby-crowd-sim.patch) makes it choose a near one and adds the later copy. With it, two of twelve scenarios exceeded their limits on one seed:
   the last fetcher of `dozen-limited-pairs` (1.74 against 1.7) and the median of `peak-hour` (1.86 against 1.8). In `peak-hour` it is [the cost of the second transfer](simulated-full-size.md#what-remains).
-- `saved` beside a crowd at full size, and the studios `limit-lan` and `fast-10x`, have not run again.
+- The studios `limit-lan` and `fast-10x` have not run again.
 - Uploads and relaying should count as load in the report.
-- The simulated year has no check that a file reaches a second site, and no fault that destroys a site. No fault test adds a storage device.
+- The simulated year has no check that a file reaches a second site, and no fault that destroys a site.
 - The copies of retracted files have their own order of candidates, without costs.
 - A repair that lasts longer than 6 hours sends files to remote workstations, and later to storage devices again.
