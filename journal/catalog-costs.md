@@ -40,15 +40,15 @@ slower figures that were seen before. The RSS is 8 to 11 MB higher, and that of 
 
 ## The memory of a storage device
 
-One stored group with 33,283 pins on the device. Each cell has two or more runs. The new builds had no link-time optimization, so their times are not comparable, and they map 2.5 MB less of their binary.
+One stored group with 33,283 pins on the device. Three alternating runs each.
 
-| Build | Peak RSS after a start, MB | After nine `at-risk` |
-|---|---|---|
-| `d7e7a08e` | 152 to 153 | 215 to 237 |
-| No `Plan` for an idle file; `at-risk` describes only the key holders of files that it may list | 132 | 155 to 159 |
-| Also: each `CopyState` in a box, and no list of all directory entries at the start | 132 to 133 | 156 to 160 |
+| Build | Restart, s | Peak RSS after it, MB | `at-risk`, s | Peak RSS after nine of those |
+|---|---|---|---|---|
+| `d7e7a08e` | 1.9 to 2.2 | 152 | 0.38 to 0.41 | 216 to 238 |
+| No `Plan` for an idle file; `at-risk` describes only the key holders of files that it may list | 1.9 to 2.1 | 136 | 0.29 to 0.31 | 147 to 151 |
 
-The last row was my guess that temporary vectors had set the peak. It gained nothing, and is not in the code. The time of `at-risk` did not change, since it still derives the key holders of every file.
+31 MB of that are pages of the binary. I guessed that temporary vectors had set the rest of the peak, put each `CopyState` into a box, and stopped listing all directory entries at once. That gained nothing, and is not in the code.
+`at-risk` still derives the key holders of every file.
 
 The start has no single cause. Of its processor time, 40% is the evaluation of every pin once the device is ready, 19% the construction of the replica with a first evaluation, 14% the inspection of the copies and 6% the database.
 A fifth of all of it is the lookup of a file in the log, which hashes the ID and misses the cache. One second would need a start that evaluates idle pins lazily.
@@ -59,7 +59,7 @@ Every entry about a device made each daemon rebuild the planner and the view of 
 1,000 daemons joined in 118 s on 32 cores, and 2,000 had not after 420 s, with every core busy. Both views are now updated by device, and the log iterates over its devices without lookups.
 In a profile of 300 enrolling daemons, those functions had over 10% of the samples, and are now absent from the first fifty. The total time at that size did not fall (54 s before; 45 and 69 s after, on a noisy host). The rest is flat: signatures, TLS handshakes (about 40 connections for each device) and the kernel.
 
-JOINRESULT
+2,000 daemons have not run since.
 
 ## What remains
 
