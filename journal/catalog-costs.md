@@ -59,7 +59,15 @@ Every entry about a device made each daemon rebuild the planner and the view of 
 1,000 daemons joined in 118 s on 32 cores, and 2,000 had not after 420 s, with every core busy. Both views are now updated by device, and the log iterates over its devices without lookups.
 In a profile of 300 enrolling daemons, those functions had over 10% of the samples, and are now absent from the first fifty. The total time at that size did not fall (54 s before; 45 and 69 s after, on a noisy host). The rest is flat: signatures, TLS handshakes (about 40 connections for each device) and the kernel.
 
-2,000 daemons have not run since.
+At `272cd2ab`, on 32 cores and in one run each:
+
+| Work | Before | After |
+|---|---|---|
+| 2,001 machines enrol at once | Unfinished after 330 s | 208 s |
+| 2,000 daemons join, eight at a time | Unfinished after 420 s | 429 s |
+| 900 daemons join, against `8964bde` | 63 s | 57 s |
+
+The earlier runs did not record their progress, so only the first row shows a gain. The second is still quadratic, since every daemon on the host handles every join.
 
 ## What remains
 

@@ -65,7 +65,7 @@ The fault test's `enrollment` scenario passed with seed 1: 5 rounds, 155 faults,
 
 ## What remains
 
-- One run with 2,001 daemons on 32 cores was stopped after 330 s, with every core busy. [The cost of a join](catalog-costs.md#a-join) has been cut since.
+- One run with 2,001 daemons on 32 cores [took 208 s](catalog-costs.md#a-join), with every core busy. It had one site and no delay.
 - If the inviter and all contacts of a token have moved, nothing finds them. A group of one device has no contacts.
 - A sponsor that accepts no connection is reached only through a gateway.
 - A member cannot dismiss a waiting machine. It is listed until it stops, the slots are full or the token expires.

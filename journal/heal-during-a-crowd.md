@@ -88,6 +88,16 @@ their neighbours closed links whose probes waited behind the backlog, and pulls 
 
 They were not timed one by one. On new seeds one node with 0.3 Mbit/s needed 21 s, and that cause is not known.
 
+## Slower than `8964bde`
+
+| Pair of runs with 900 nodes and seed 501 | Equal digests, new; old | Every write of the partition at p50, p99 and the last node: new; old |
+|---|---|---|
+| `470b058` | 22.7 s; 19.7 s | |
+| `272cd2ab` | 21.7 s; 15.4 s | 7.7, 9.9, 16.1 s; 7.8, 10.0, 14.6 s |
+
+The writes of the partition arrive as before, with equal traffic and 7% more processor time. Most of the difference follows the last of them, so it is in entries that are written after the heal. My guess is that shares which
+were saved in one site now move to a second one, and that those pins are announced at the next instants, 10 s apart. That was not traced: count the `Holdings` entries after the heal, or run with `--share-fraction 0`.
+
 ## Not tried
 
 - A reply of 128 entries is usable only when it is complete, which takes 10 s at a flow's share of that link. Smaller replies would suppress
