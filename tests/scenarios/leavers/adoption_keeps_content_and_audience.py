@@ -98,8 +98,13 @@ def run_scenario(world):
     counts = [actions.count(action) for action in ["adopt", "discard", "send", "reshare"]]
     world.expect(counts == [4, 4, 0, 0], "the audit record has each adoption and discard", actions)
     world.expect("zebra" not in json.dumps(records) and not ana.has_entry("zebra"), "the outsider stores no name")
-    events = ana.get("events", since=0)["events"]
-    world.expect({event["file_id"] for event in events if event["kind"] == "retracted"} == ids.keys(), "events", events)
+
+    def list_retracted_ids():
+        return {event["file_id"] for event in ana.get("events", since=0)["events"] if event["kind"] == "retracted"}
+
+    # Each event is written in the background.
+    lib.wait(lambda: list_retracted_ids() >= ids.keys(), 60)
+    world.expect(list_retracted_ids() == ids.keys(), "each discard has an event", list_retracted_ids())
 
 
 lib.run(run_scenario, sys.argv[1])
