@@ -118,3 +118,14 @@ A tester who wrote none of them read three changes.
 | The fault oracle's `derive_adopted_ancestor` | After seed 1004 failed, it considered only the adopter's own adoptions | The old oracle was wrong for an adoption that arrives after the signing. But the new one was **weaker:** it accepted a second stack where the replica must refuse. It now also counts another member's adoption that was known before the command. Seeds 1000 to 1047 pass with the patch, with 34 adoptions. That correction has had no second reading, and no faulty build has triggered it |
 | `earlier_release_keeps_index_with_leavers` | Polled the digests instead of comparing them once | The race was real, but the change was **weaker:** it dropped the comparison of the releases' lists. Both steps now use `converge`, which polls the state, the digest and the list together. It passed 16 of 16 runs with both releases, at a load average of about 100 |
 | The fault test's `project_sharers` | Excuses a refused share once a `project close` has begun | Right, and as strict. A closed project must refuse, only the wrap closes one, and `check_wraps` requires exit 5 of the one share that follows. It does not ask whether the `close` succeeded, but a failed one fails that check |
+
+## Two scenarios that passed only under load
+
+Both passed repeatedly on a saturated host, and failed in about half of the runs on an idle one. Each sampled a result that the daemon writes in the background. **No second reader has checked these changes.**
+
+| Scenario | Failure | Change |
+|---|---|---|
+| `trees/watches_hold_directories_of_outputs` | A released directory was listed after the later markers, in 17 of 40 runs | It waits for every expected name, and then still requires that there is no other |
+| `leavers/adoption_keeps_content_and_audience` | Some of four events were missing at once, in 3 of 6 runs | It waits for them, and then still requires exactly those |
+
+So a new scenario has to be repeated on an idle host too.

@@ -63,3 +63,41 @@ The last of the 229 machines that lost under 15% had 1.12. The other shares now 
 ## After the changes
 
 The question: do the new rules for merging zones, the source's limit of pieces in flight and the changes for slow drives close those gaps on separate machines, with the same seeds?
+
+The same studio ran on new machines, which lost less to other tenants: 4 to 5% at the median, against 14%. **That alone explains part of each gain.** Each trial ran once.
+The *candidate* is `af788d9a` without its last fixes, and with three changes that are only patches: the [flight limit](source-flight-limit.patch), [relays in large zones](zone-relays.patch) and
+[longer batches](wakeups-batching.patch). Every output that appeared matched its source, and no daemon crashed. Cells are 50% / 90% / last over the bound.
+
+| First transfer, seed 1001 | `d7e7a08e` | Candidate | `af788d9a` |
+|---|---|---|---|
+| Standard (322) | 1.10 / 1.17 / 1.30 | 1.07 / 1.17 / 1.18 | 1.09 / 1.11 / **1.16** |
+| Fast (36) | 1.39 / 1.65 / 1.65 | 1.41 / 2.08 / 2.15 | 1.22 / 2.00 / **2.02** |
+| Slow disk (20) | Above 1.33 | 1.20 / 1.24 / above 1.34 | 1.17 / 1.19 / **1.20** |
+| Frozen (15) | 1.08 / 1.16 / 1.30 | 1.05 / 1.09 / 1.10 | 1.07 / 1.12 / **1.20** |
+| Copies into a segment of the large site; of another | 10 to 15; 1.2 to 1.8 | 3.0 to 6.9; 1.8 to 5.4 | 1.7 to 3.6; 2.9 to 5.1 |
+| Other shares' `saved`: median; worst | 2.7; 25 | 2.2; 7.9 | 2.1; **37** |
+| The median fetcher's CPU s/GB; RSS, MB | 7.8; 106 | 6.7; 102 | 6.1; 99 |
+
+The candidate's second transfer, with seed 1002, had 1.05 / 1.12 / 1.20 for the standard class and 1.36 / 1.58 / 1.81 for the fast one, with 8 to 11 copies into each segment of the large site.
+So remembered zones were worse than new ones. That trial ended before the slow disks and the last frozen machines could finish. `af788d9a` has not run a second transfer.
+
+### Where the time went at `af788d9a`
+
+| Class | Limit, s | Last piece, s: 50% / 90% / last | Verified output, s | Downlink; uplink busy, % | Daemon; stolen, % of the cores |
+|---|---|---|---|---|---|
+| Standard | 200 | 218 / 221 / 233 | 218 / 221 / 233 | 90; 81 | 7; 4 |
+| Fast | 40 | 49 / 80 / 81 | 49 / 80 / 81 | 79; 84 | 8; 6 |
+| Slow disk | 287 | 286 / 287 / 291 | 335 / 341 / 345 | 59; 11 | 5; 4 |
+
+- **The standard class has a tail of 12 s.** The last of the 296 machines that lost under 15% of their processor time had 1.15. The median is 1.09 in seven of eight segments, and the median relay sent only 0.08 copies.
+- **The last fast machines became slower.** The 20 in the sharer's site had 1.13 to 1.25, but the 16 elsewhere 1.33 to 2.02, where they had had at most 1.56. Those of the slowest site named `switch_uplink` half of the time, and
+  its segments received five copies each instead of under two. Their path has exactly the rate of one fast machine, so each further copy in their 40 s delays them. The likely cause is that the new rules separate two segments later. It was not traced.
+- **Slow disks now write at their limit,** and have their last piece at 1.00. The read-back ends 49 s later.
+- **A small share of a fast machine that fetched the cut** needed 94 s to be `saved`. It was not traced.
+
+## What to do next
+
+1. Find why two segments of a site now exchange five copies, and why remembered zones are worse than new ones.
+2. Let the read-back of a slow disk start sooner and keep up.
+3. Give a save a fixed part of the uplink of a sharer that fetches the cut.
+4. Repeat the flat run, and the gigabit machines with disks of 250 to 2,000 MB/s.
