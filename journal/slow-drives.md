@@ -37,6 +37,9 @@ The lag of 128 MiB alone is 0.12 of the first case and 0.22 of the second. In th
 
 The sharer found its replica slow and tried others, so two or three of these fetchers wrote a pin. **`saved` is later,** since the pin is read back only after its fill. That is the price of the output's time.
 
+With everything, [the manual's crowd](../docs/performance-transfer.md#drives-that-are-slower-than-the-link) at 100 MB/s has p50 1.62, last 2.14 and `saved` 3.83. [An earlier series](lane-threads.md) on another host had 1.69, 3.81 and 3.37.
+The median is still above the 1.52 from before shares could resume.
+
 Disks that keep up gain nothing. With four fetchers at 1 Gbit/s, 1,250 MB and no pacing, the last had 1.014 and 1.021 before and 1.016 and 1.012 after at 500 MB/s, and 1.118 and 1.106 against 1.094 and 1.103 at 250 MB/s.
 
 ## Rejected

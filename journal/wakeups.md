@@ -51,6 +51,9 @@ In studios of real daemons, the loops, the batches and the committing thread tog
 | `flat-sites`, 200 Mbit/s, 600 MB, each daemon on one core | 12.6, 10.3, 9.2; RSS 74 MB | 9.4, 9.6, 9.5; RSS 62 MB |
 
 My script dropped the completion times of that series. On a saturated host, side by side, the last machine of `flat-sites` had 1.37 and 1.40 before, and 1.36 and 1.42 after. There `switches` timed out with both builds.
+Without the batches, at `32da0d8a` on an idle host, the last machine of `switches` had 1.36, 1.24 and 1.24 for seeds 701 to 703. It has no control with those seeds; other seeds gave 1.22 to 1.26 before these changes.
+
+The final comparison with `8964bde` has a member at 2.96 against 3.79 s/GB, but that crowd on one disk took 6.9 against 6.1 s, with overlapping ranges. The cause was not traced; the pacing of writes may act on that disk.
 
 ## Not built
 
