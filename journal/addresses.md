@@ -49,6 +49,8 @@ Every 4 s, a link compares the source address of the route to its peer with the 
 - Comparing with the socket's local address would close an accepted link forever, since the peer dials the same address again.
 - Refusing connections on the worse address would make a token fail that was issued before the cable was plugged in.
 - The peer can dial the old address before the new one has reached it. So a dialed link also closes when the peer's first address changes.
+- `8964bde` does not do that. In one test run, a fetch from it stayed on Wi-Fi for all of its 74 s, probably because it had dialed first. So a link now closes only at the second check, and carries the new address
+  meanwhile. That adds 4 s to the running fetch below, which was measured before.
 
 70 MB, with Wi-Fi at 40 Mbit/s and a cable of 400 Mbit/s that is plugged in after 2 s. One run each in network namespaces on a busy host; the new build is a debug build.
 

@@ -18,6 +18,14 @@ If the first daemon to reach four stopped at once, the other would stay at three
 more. A permanent stop would make a false alarm need an operator; a suspended device instead retries every 20 s.
 Two clones with identical holdings and addresses write nothing that differs, and go unnoticed until they diverge.
 
+With only one other device in the group, detection took long, and once more than 90 s. That device keeps one link for each ID. The clone that had held it dialed again within milliseconds of losing it, and the
+other only every 1.5 s, so the other reconciled only by chance. A link that is still open is now replaced only once it is 1 s old. A peer that has really restarted has closed its connections, and does not wait.
+
+| `addresses/clone_that_finds_its_own_address_is_reported`, 12 at a time on a busy host | Runs | Seconds |
+|---|---|---|
+| Before | 80 | 15 to 37, and four had no report within 30 s of the second start |
+| With the minimum age | 60 | 9.1 to 11.3 |
+
 ## Rekeys
 
 If every device rekeyed on seeing a removal, 2,000 devices would publish 2,000 sets of wraps. The remover rekeys at once.

@@ -14,7 +14,7 @@ use reelswarm_proto::connectivity::{ConnectivityMessage, LinkSummary, Roster};
 use reelswarm_proto::link::{MAX_FORWARDED_LANE_COUNT, MAX_WAN_LANE_COUNT, count_additional_lanes};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout_at};
 
 use super::connection::{Message, WriteQueues, run_lane, run_primary};
 use super::dial::{Route, dial_device, dial_lane};
@@ -38,6 +38,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// avoids TCP's retransmission backoff, which would delay recovery by minutes after a partition.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
 const MAX_IDLE_INTERVAL_COUNT: u32 = 15;
+/// A link whose connections stay open is not replaced before this age. A device and its clone each dial again as soon as
+/// the other has replaced its link, and they detect each other only if both have the time to reconcile.
+const MIN_AGE_FOR_REPLACEMENT: Duration = Duration::from_secs(1);
 
 pub struct Connection {
     pub stream: TlsStream,
@@ -142,7 +145,9 @@ fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHa
         handle: handle.clone(),
         nonce: rand::random(),
         peer_nonce: None,
+        open_time: Instant::now(),
         path: None,
+        was_path_outdated: false,
         primary_queues: Some(WriteQueues { messages: Some(message_queue), pieces: handle.primary_pieces.clone() }),
         inbound_queue,
         dials: JoinSet::new(),
@@ -170,8 +175,12 @@ struct Link {
     handle: LinkHandle,
     nonce: LinkNonce,
     peer_nonce: Option<LinkNonce>,
+    /// When `peer_nonce` was set.
+    open_time: Instant,
     /// Of the first connection.
     path: Option<LinkPath>,
+    /// At the previous check.
+    was_path_outdated: bool,
     /// Taken by the first primary connection.
     primary_queues: Option<WriteQueues>,
     inbound_queue: mpsc::Receiver<Box<Connection>>,
@@ -302,14 +311,17 @@ impl Link {
             return Ok(());
         }
         if self.peer_nonce.is_none() {
-            self.peer_nonce = Some(connection.peer_nonce);
+            (self.peer_nonce, self.open_time) = (Some(connection.peer_nonce), Instant::now());
             let remote_address = connection.stream.get_ref().0.socket().peer_addr().map_err(CloseReason::Failed)?;
             let peer_ip = (!connection.route.has_gateway()).then(|| remote_address.ip().to_canonical());
             self.shared.directory.record_link_address(self.peer, peer_ip);
             self.path = Some(LinkPath::new(remote_address, &self.list_peer_addresses()));
             let _ = self.shared.control_events.send(LinkEvent::Connected(self.peer)).await;
+        } else if !is_same_link && connection.is_inbound {
+            let _ = timeout_at(self.open_time + MIN_AGE_FOR_REPLACEMENT, self.connections.join_next()).await;
+            return Err(CloseReason::Replaced(connection));
         } else if !is_same_link {
-            return Err(if connection.is_inbound { CloseReason::Replaced(connection) } else { CloseReason::Requested });
+            return Err(CloseReason::Requested);
         }
         let lane_permit = connection.is_lane.then(|| self.shared.lane_permits.clone().try_acquire_owned());
         if self.connections.len() == MAX_CONNECTION_COUNT
@@ -350,7 +362,9 @@ impl Link {
 
     fn check_activity(&mut self) -> Result<(), CloseReason> {
         self.check_membership()?;
-        if self.path.as_ref().is_some_and(|path| path.is_outdated(&self.list_peer_addresses())) {
+        // The interval in between lets this link carry the new address to the peer, which may be the first to dial again.
+        let is_path_outdated = self.path.as_ref().is_some_and(|path| path.is_outdated(&self.list_peer_addresses()));
+        if std::mem::replace(&mut self.was_path_outdated, is_path_outdated) && is_path_outdated {
             return Err(CloseReason::Failed(io::Error::other("another path is preferred now")));
         }
         self.update_site();
