@@ -33,12 +33,16 @@ def compute_entry_id(body):
     return blake3(body, key=b"reelswarm log entry identifier  ").digest()
 
 
-def write_entry_to_contacts(node, payload, version=1):
-    """The daemon of `node` publishes the entry at its next start."""
+def sign_entry(node, payload, version=1):
     group_id, seed, _ = read_identity(node)
     body = bytes([version]) + group_id + bytes.fromhex(node.device_id) + payload
     message = blake3(compute_entry_id(body), derive_key_context="reelswarm log entry").digest()
-    record = b"\1\1" + encode_bytes(body + SigningKey(seed).sign(message).signature)
+    return body + SigningKey(seed).sign(message).signature
+
+
+def write_entry_to_contacts(node, payload, version=1):
+    """The daemon of `node` publishes the entry at its next start."""
+    record = b"\1\1" + encode_bytes(sign_entry(node, payload, version))
     checksum = blake3(b"contacts\0" + record, derive_key_context="reelswarm v1 record checksum").digest(8)
     with open(node.data + "/contacts", "wb") as file:
         file.write(record + checksum)

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a test of an earlier release, with `watches/shares_complete_aiff_with_inexact_size.py`. A complete file with ten zero bytes after
+By a test of an earlier release, with `watches/shares_complete_audio_with_inexact_size.py`. A complete file with ten zero bytes after
 its end was never shared.
 
 ## Cause
@@ -16,7 +16,7 @@ Fewer than 4,096 zero bytes may follow it.
 ## Test
 
 `placeholders_and_preallocated_files_are_incomplete`.
-The script is `tests/scenarios/watches/shares_complete_aiff_with_inexact_size.py`, because it also has a file without its last pad byte.
+The script is `tests/scenarios/watches/shares_complete_audio_with_inexact_size.py`, because it also has a file without its last pad byte.
 
 ## Attempts and wrong guesses
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a test of an earlier release, with `watches/shares_complete_wav_with_inexact_size.py`. A complete file that was padded to a sector
+By a test of an earlier release, with `watches/shares_complete_audio_with_inexact_size.py`. A complete file that was padded to a sector
 was never shared.
 
 ## Cause
@@ -16,7 +16,7 @@ Fewer than 4,096 zero bytes may follow it.
 ## Test
 
 `unusual_but_finished_forms_are_complete`.
-The script is `tests/scenarios/watches/shares_complete_wav_with_inexact_size.py`, because it also has a RIFF size that counts its own header.
+The script is `tests/scenarios/watches/shares_complete_audio_with_inexact_size.py`, because it also has a RIFF size that counts its own header.
 
 ## Attempts and wrong guesses
 

@@ -10,17 +10,10 @@ Expected: neither command writes version 1. With --control, dan's daemon does no
 import sys
 
 import lib
+from retraction_steps import expect_no_older_cut, is_current
 from steps import add_device, fetch_file, require, run_command, share_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def is_current(observer, device):
-    """Whether `members` on `observer` lists `device`; None if the query fails."""
-    reply = observer.get("members")
-    if "members" not in reply:
-        return None
-    return any(entry["device_id"] == device.device_id for member in reply["members"] for entry in member["devices"])
 
 
 def run_scenario(world):
@@ -45,14 +38,7 @@ def run_scenario(world):
         require(dan.start(), "dan did not become ready")
     require(lib.wait(lambda: is_current(dan, laptop) is False, 60, 0.1), "dan did not receive the removal")
 
-    for arguments in (["cut.mov"], [old_id, "--latest"]):
-        exit_code, digest, stderr = fetch_file(world, dan, *arguments)
-        world.expect(
-            digest != old_digest,
-            f"fetch {arguments[-1]} does not write version 1",
-            f"exit {exit_code}",
-            repr(stderr[:200]),
-        )
+    expect_no_older_cut(world, dan, old_id, old_digest)
     if world.failures:
         seconds = lib.wait(lambda: fetch_file(world, dan, "cut.mov")[1] != old_digest, 60, 0.5)
         world.say("further seconds until the name no longer selected version 1:", seconds)
