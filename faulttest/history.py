@@ -22,6 +22,7 @@ TREE_NAME = "tree"
 ABSENT = "absent"
 # Starts the name of the directory in which a daemon stages an output, beside its path.
 STAGING_DIRECTORY_PREFIX = ".reelswarm-staging-"
+OUTPUT_MARKER_PREFIX = ".reelswarm-output-"
 
 
 class ExitCode(IntEnum):

@@ -9,7 +9,7 @@ from bench.concurrency import map_concurrently
 from faulttest.catalog import SharedFile
 from faulttest.content import delete_path
 from faulttest.group import Group
-from faulttest.history import TREE_NAME, Call, Phase, derive_output_path, is_subscribed
+from faulttest.history import OUTPUT_MARKER_PREFIX, TREE_NAME, Call, Phase, derive_output_path, is_subscribed
 from faulttest.node import Node
 from faulttest.outputs import describe_content
 from faulttest.recovery import REPAIR_TIMEOUT_S, poll_until
@@ -101,12 +101,22 @@ class JobObserver:
         """Records and deletes every output. No job may be running."""
         paths = self._list_outputs()
         contents = {str(path): self._describe_output(path) for path in paths}
-        details = {"root": str(self._root), "contents": contents, "existing": self._existing_contents}
+        markers = filter(_is_marker, self._list_entries())
+        details = {
+            "root": str(self._root),
+            "contents": contents,
+            "existing": self._existing_contents,
+            "directories": [str(path) for path in paths if path.is_dir()],
+            "marked": [str(path.with_name(path.name.removeprefix(OUTPUT_MARKER_PREFIX))) for path in markers],
+        }
         self._history.record_event("job_directory", self._node.index, None, mtimes=_read_mtimes(paths), **details)
         delete_path(self._root)
         sync_path(self._root.parent)
 
     def _list_outputs(self) -> list[Path]:
+        return [path for path in self._list_entries() if not _is_marker(path)]
+
+    def _list_entries(self) -> list[Path]:
         flat_paths = [path for path in self._root.glob("*/*") if path != self._root / "show" / TREE_NAME]
         return [*flat_paths, *self._root.glob(f"show/{TREE_NAME}/*/*")]
 
@@ -142,6 +152,10 @@ class JobObserver:
             for rule in self._subscriptions
             if rule.device != self._damaged_device and is_subscribed(rule, file.name, file.tag, file.sharer)
         )
+
+
+def _is_marker(path: Path) -> bool:
+    return path.name.startswith(OUTPUT_MARKER_PREFIX) and path.is_file() and path.stat().st_size == 0
 
 
 def _read_mtimes(paths: list[Path]) -> dict[str, float]:

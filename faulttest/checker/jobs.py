@@ -5,7 +5,7 @@ from typing import Any
 
 from faulttest.checker.fetches import may_leave_staging
 from faulttest.checker.model import BackgroundFetch, Model, Violation
-from faulttest.history import ABSENT, Call
+from faulttest.history import ABSENT, Call, Event
 
 # The time of a share is rounded down to a second.
 MTIME_RESOLUTION_S = 1
@@ -21,6 +21,7 @@ def check_job_outputs(model: Model) -> Iterator[Violation]:
             expected = existing.get(path) or (fetch.expected_content if fetch else ABSENT)
             if contents.get(path, ABSENT) != expected and not may_leave_staging(model, inspection, path):
                 yield Violation(inspection, f"{path} is {contents.get(path, ABSENT)}, expected {expected}")
+        yield from _check_markers(inspection, fetches_by_path)
     for output in model.events["job_output"]:
         path, content = output.details["path"], output.details["content"]
         if path not in fetches_by_path or content != fetches_by_path[path].expected_content:
@@ -74,6 +75,15 @@ def check_watches(model: Model) -> Iterator[Violation]:
         is_round_finished = any(repair.start > export.end for repair in model.events["repair"])
         if is_round_finished and (name := export.details["source"]["name"]) not in shared_names:
             yield Violation(export, f"the finished export {name} was never shared")
+
+
+def _check_markers(inspection: Event, fetches_by_path: dict[str, BackgroundFetch]) -> Iterator[Violation]:
+    """Each directory that a subscription has delivered has a marker. That can precede and outlast its directory."""
+    marked, directories = (set(inspection.details.get(key, [])) for key in ("marked", "directories"))
+    for path in sorted(marked | directories):
+        is_subscribed = path in fetches_by_path and fetches_by_path[path].request.command == "subscribe"
+        if (path in marked) != is_subscribed:
+            yield Violation(inspection, f"{path} has {'no' if is_subscribed else 'an unexpected'} marker")
 
 
 def _check_completion(model: Model, fetch: BackgroundFetch) -> Iterator[Violation]:

@@ -41,6 +41,26 @@ class SubscriptionTests(JobTestCase):
             self.finish_round(contents)
             self.assert_failed_checks(*expected)
 
+    def test_marker_is_missing_or_unexpected(self) -> None:
+        cases: list[tuple[list[str], list[str]]] = [
+            ([PATH], []),
+            ([], ["job_outputs"]),
+            ([PATH, "/round/incoming/other"], ["job_outputs"]),
+        ]
+        for marked, expected in cases:
+            self.start_round()
+            self.finish_round({PATH: CONTENT})
+            self.history.add_event(
+                "job_directory",
+                NODE,
+                root="/round",
+                contents={PATH: CONTENT},
+                existing={},
+                directories=[PATH],
+                marked=marked,
+            )
+            self.assert_failed_checks(*expected)
+
     def test_output_lacks_the_time_of_its_share(self) -> None:
         for offset_s, expected in ((-2, ["output_times"]), (-1, []), (1, ["output_times"])):
             self.start_round()

@@ -62,8 +62,9 @@ const EXCLUDED_NAMES: &[&str] = &[
     crate::digests::DIGEST_TABLE_NAME,
     ".reelswarm-staging-*",
     ".stversions",
-    // What a crashed writer of a manifest, and a removed watch, have left
+    // What a crashed writer of a manifest, a subscription and a removed watch have left
     ".reelswarm-lock-*",
+    ".reelswarm-output-*",
     ".reelswarm-unwatched-*",
 ];
 

@@ -15,7 +15,7 @@ use crate::blocking::run_blocking;
 use crate::config::Subscription;
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{NameAllocator, decode_output_time, derive_output_name, is_output_time, split_share_path};
+use crate::jobs::{NameAllocator, decode_output_time, derive_output_name, is_output_time, read_delivery_time, split_share_path};
 use crate::text::fold_text;
 
 /// The deeper directories of a name become a part of the output's own name.
@@ -100,8 +100,11 @@ impl<'a> OutputPaths<'a> {
         }
         let path = path.to_owned();
         let is_usable = move || {
-            // A further file would mix two shares, and erase the mark by which a watch recognizes the first one.
-            let is_output = |item: &fs::Metadata| item.modified().is_ok_and(|time| has_output_mark(&path, time));
+            // A further file would mix two shares.
+            let is_output = |item: &fs::Metadata| {
+                item.modified().is_ok_and(|time| has_output_mark(&path, time))
+                    || read_delivery_time(&path).is_ok_and(|time| time.is_some())
+            };
             path.symlink_metadata().is_ok_and(|item| item.is_dir() && !is_output(&item))
                 && check_not_private(&path).is_ok()
         };

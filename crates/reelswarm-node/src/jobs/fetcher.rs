@@ -13,6 +13,7 @@ use reelswarm_media::{compute_media_fingerprint, write_mhl_manifest};
 use reelswarm_store::{Source, StreamReader, set_modified_time, sync_parent_directory};
 use tokio_util::sync::CancellationToken;
 
+use super::output_marker::create_output_marker;
 use super::parents::{check_parents, create_parents};
 use super::{Job, JobState, get_output_directory};
 use crate::audit::{AuditAction, AuditLog};
@@ -117,6 +118,10 @@ impl Fetcher for SwarmFetcher {
     }
 
     async fn publish_output(&self, file_id: FileId, path: &Path, output: PreparedOutput) -> FetchResult {
+        if output.metadata.modified_time.is_some() {
+            let (staged_path, path) = (output.get_staged_path(), path.to_owned());
+            run_blocking(move || if staged_path.is_dir() { create_output_marker(&path) } else { Ok(()) }).await?;
+        }
         let outcome = output.publish().await?;
         tracing::info!(%file_id, size_bytes = outcome.size_bytes, "fetched a file");
         self.audit_log.record_action(AuditAction::Fetch, Some(file_id), path.display().to_string());

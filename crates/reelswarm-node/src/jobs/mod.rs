@@ -4,6 +4,7 @@
 //! piece store keeps the verified pieces, so the next attempt downloads only the rest.
 
 mod fetcher;
+mod output_marker;
 mod output_name;
 mod parents;
 mod scheduler;
@@ -22,6 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use self::fetcher::{
     Fetcher, SwarmFetcher, decode_output_time, get_expected_content, has_output_time, write_manifest,
 };
+pub(crate) use self::output_marker::read_delivery_time;
 pub(crate) use self::output_name::{
     NameAllocator, derive_output_name, has_share_timestamp, is_output_time, split_share_path,
 };

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use reelswarm_store::sync_parent_directory;
 
+use super::output_marker::delete_stale_marker;
 use super::{Job, get_output_directory};
 use crate::blocking::run_blocking;
 use crate::data_directory::{check_same_volume, describe_io_error};
@@ -25,19 +26,21 @@ pub(super) async fn create_parents(job: &Job) -> Result<(), NodeError> {
     for parent in list_parents(job) {
         check_same_volume(get_output_directory(parent), job.mount_point.clone(), job.volume).await?;
         let path = parent.to_owned();
-        run_blocking(move || match std::fs::create_dir(&path) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::InvalidFilename) => {
-                Err(NodeError::other(format!("the volume refuses the name of the directory {path:?}: {error}")))
-            }
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                Err(describe_io_error("create", &path)(error))
-            }
-            _ => sync_parent_directory(&path).map_err(describe_io_error("sync", &path)),
-        })
-        .await?;
+        run_blocking(move || create_parent(&path)).await?;
         check_parent(parent).await?;
     }
     Ok(())
+}
+
+fn create_parent(path: &Path) -> Result<(), NodeError> {
+    delete_stale_marker(path);
+    match std::fs::create_dir(path) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::InvalidFilename) => {
+            Err(NodeError::other(format!("the volume refuses the name of the directory {path:?}: {error}")))
+        }
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(describe_io_error("create", path)(error)),
+        _ => sync_parent_directory(path).map_err(describe_io_error("sync", path)),
+    }
 }
 
 pub(super) async fn check_parents(job: &Job) -> Result<(), NodeError> {

@@ -159,6 +159,10 @@ impl PreparedOutput {
         }
     }
 
+    pub fn get_staged_path(&self) -> PathBuf {
+        self.output.copy.get_paths().0
+    }
+
     /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
     /// that reports the result must not run it under a timeout or a cancellation.
     pub async fn publish(mut self) -> Result<FetchOutcome, NodeError> {

@@ -156,6 +156,8 @@ impl Watcher<'_> {
             return Ok(Some(ItemStatus::Held(HoldReason::SubscriptionOutput)));
         } else if is_released {
             return Ok(None);
+        } else if self.is_renamed_output(path, fingerprint).await {
+            return Ok(Some(ItemStatus::Held(HoldReason::SubscriptionOutput)));
         }
         match self.check_rollback(path, fingerprint).await? {
             Some(reason) => Ok(Some(ItemStatus::Held(reason))),
