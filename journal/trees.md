@@ -64,7 +64,7 @@ Each has a scenario that failed before its fix.
 | A sequence took along a private or retracted file | `contract_1.png` counted as a frame. After a move, the records of files were compared only with the fingerprint of the whole directory | Only a sequence above 100 frames is exempt, and each file of a directory is tested for a move |
 | An export on a volume that had returned was held | An unmount between the check of the volume and the listing made the watch record the bare mount point. Flat watches had this race too | A review requires the mount point that the check has found |
 
-Two more were fixed later: [a `.DS_Store` erased the mark of a directory](bugs/watches/finder-erases-mark-of-delivered-directory.md), and a second render extended the first.
+Two more were fixed later: [a `.DS_Store` erased the mark of a directory](bugs/watches/finder-erases-mark-of-delivered-directory.md), and [a second render extended the first](bugs/subscriptions/second-render-extends-the-first.md).
 
 No fault appeared with names that differ in case or normalization, on ext4 and exFAT, nor with two sharers of one path, a restore of both sides,
 an unmounted output volume, or a subscriber that runs `8964bde`.

@@ -15,7 +15,9 @@ use crate::blocking::run_blocking;
 use crate::config::Subscription;
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{NameAllocator, decode_output_time, derive_output_name, is_output_time, read_delivery_time, split_share_path};
+use crate::jobs::{
+    NameAllocator, decode_output_time, derive_output_name, is_output_time, read_delivery_time, split_share_path,
+};
 use crate::text::fold_text;
 
 /// The deeper directories of a name become a part of the output's own name.

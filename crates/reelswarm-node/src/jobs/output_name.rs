@@ -1,7 +1,10 @@
 //! Derives local file names from the name of a share, which any member controls.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
+
+use reelswarm_media::group_frames;
 
 use crate::text::{fold_text, is_unsafe_character};
 
@@ -88,11 +91,14 @@ impl NameAllocator {
         self.0.insert(fold_text(name));
     }
 
-    /// Takes the plain name if the directory has no version of the share, and otherwise one with the time `shared_at`.
+    /// Takes the plain name if the directory has no version of the share, and otherwise one with the time `shared_at`. A
+    /// further frame of a sequence that has a second version belongs to that version, and so gets no plain name either.
     pub fn allocate_name(&mut self, share_name: &str, shared_at: u64) -> OutputName {
         let sequence = NameSequence::new(share_name, shared_at);
-        let index =
-            self.find_free_index(&sequence, self.has_timestamped_name(&sequence.prefix, &sequence.extension).into());
+        let needs_timestamp = self.is_taken(&sequence, 0)
+            || self.has_timestamped_name(&sequence.prefix, &sequence.extension)
+            || self.extends_replaced_sequence(&sequence.build_name(0));
+        let index = self.find_free_index(&sequence, needs_timestamp.into());
         self.take_name(&sequence.build_name(index));
         sequence.describe_output(index)
     }
@@ -113,6 +119,24 @@ impl NameAllocator {
             index += 1;
         }
         index
+    }
+
+    /// Whether the free `name` is a frame of a sequence of which another frame has a name with a timestamp.
+    fn extends_replaced_sequence(&self, name: &str) -> bool {
+        if group_frames(vec![name.into()]).0.is_empty() {
+            return false;
+        }
+        let name = fold_text(name);
+        let prefix = &name[..name.find(|character: char| character.is_ascii_digit()).unwrap_or(0)];
+        let iter_names = || self.0.range(prefix.to_owned()..).take_while(|other| other.starts_with(prefix));
+        let replaced_paths = BTreeSet::from_iter(iter_names().filter_map(|other| remove_timestamp(other)));
+        if replaced_paths.is_empty() {
+            return false;
+        }
+        let paths = iter_names().chain([&name]).map(PathBuf::from).chain(replaced_paths.iter().cloned());
+        let (sequences, _) = group_frames(Vec::from_iter(BTreeSet::from_iter(paths)));
+        let frames = sequences.iter().find(|frames| frames.iter().any(|frame| *frame == *name));
+        frames.is_some_and(|frames| frames.iter().any(|frame| replaced_paths.contains(frame)))
     }
 
     fn has_timestamped_name(&self, prefix: &str, extension: &str) -> bool {
@@ -137,11 +161,25 @@ pub(crate) fn split_share_path(share_name: &str) -> (Vec<&str>, &str) {
     (names, last_name)
 }
 
-/// Returns the name that follows `output_name` in its [`NameSequence`], or `None` if it has no timestamp.
-pub(crate) fn derive_next_name(output_name: &str) -> Option<String> {
+/// Returns the part of `output_name` up to the end of its timestamp, its counter and its extension.
+fn split_timestamped_name(output_name: &str) -> Option<(&str, &str, &str)> {
     let template = output_name.replace(|character: char| character.is_ascii_digit(), "0").to_ascii_lowercase();
     let (prefix, suffix) = output_name.split_at(template.rfind(TIMESTAMP_TEMPLATE)? + TIMESTAMP_TEMPLATE.len());
     let (counter, extension) = suffix.split_at(suffix.find('.').unwrap_or(suffix.len()));
+    Some((prefix, counter, extension))
+}
+
+/// Returns the first name of the [`NameSequence`] of the folded `output_name`, or `None` if it has no timestamp.
+fn remove_timestamp(output_name: &str) -> Option<PathBuf> {
+    // The test for the last character of a timestamp saves an allocation for most plain names.
+    let (prefix, _, extension) = split_timestamped_name(Some(output_name).filter(|name| name.contains('z'))?)?;
+    let stem = prefix[..prefix.len() - TIMESTAMP_TEMPLATE.len()].strip_suffix('_')?;
+    Some(format!("{stem}{extension}").into())
+}
+
+/// Returns the name that follows `output_name` in its [`NameSequence`], or `None` if it has no timestamp.
+pub(crate) fn derive_next_name(output_name: &str) -> Option<String> {
+    let (prefix, counter, extension) = split_timestamped_name(output_name)?;
     let index: u32 = if counter.is_empty() { 1 } else { counter.strip_prefix('_')?.parse().ok()? };
     Some(format!("{prefix}_{:02}{extension}", index.checked_add(1)?))
 }
@@ -178,6 +216,27 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn only_a_frame_of_a_replaced_sequence_loses_its_plain_name() {
+        let cases = [
+            ("Plate.0001.exr Plate.0002.exr", "Plate.0003.exr", true),
+            ("Plate.0001.exr Plate.0002.exr Plate.0002.exr", "Plate.0003.exr", false),
+            ("sh10.0001.exr sh10.0001.exr sh10.0001.exr", "sh10.0000.exr", false),
+            ("a.0001.exr a.0002.exr a.0001.exr", "a.0009.exr", false),
+            ("sh10.0001.exr sh10.0001.exr", "sh20.0002.exr", true),
+            ("a.0001.exr a.0001.exr", "a.0002.dpx", true),
+            ("A001.mov A001.mov", "A002.mov", true),
+            ("IMG_0001.jpg IMG_0001.jpg", "IMG_0002.jpg", true),
+            ("still_100.png still_100.png", "still_200.png", true),
+            ("C0001.mov C0001.jpg C0001.jpg", "C0002.jpg", true),
+        ];
+        for (earlier_names, name, is_plain) in cases {
+            let mut names = NameAllocator::new([]);
+            earlier_names.split(' ').for_each(|earlier_name| _ = names.allocate_name(earlier_name, 1_800_000_000));
+            assert_eq!(names.allocate_name(name, 1_800_000_000).name == name, is_plain, "{earlier_names}: {name}");
+        }
+    }
 
     #[test]
     fn random_names_become_one_visible_component() {

@@ -223,7 +223,7 @@ impl Watcher<'_> {
     }
 
     /// Returns the frames that must be finished together with the item `path`, and for how long it and they have been
-    /// unchanged. `None` if one of them has changed within the quiet period.
+    /// unchanged. `None` if one of them has changed within the quiet period, or has to be shared before `path`.
     pub(super) fn find_sibling_frames(
         &self,
         path: &Path,
@@ -236,9 +236,14 @@ impl Watcher<'_> {
                 "it is one of {count} frames that have no directory of their own; move them into one"
             )));
         }
-        let mut change_time = observation.change_time;
+        let has_share = |frame: &Path| self.get_record(frame).and_then(ItemRecord::get_share).is_some();
+        let (mut change_time, is_new_frame) = (observation.change_time, !has_share(path));
         for frame in frames.iter().filter(|frame| *frame != path) {
             match self.observations.get(frame) {
+                // Only a replaced frame shows a subscriber that the new ones do not extend the earlier render.
+                Some(other) if is_new_frame && has_share(frame) && !self.is_handled(frame, &other.fingerprint) => {
+                    return Ok(None);
+                }
                 Some(other) if other.change_time.elapsed() >= self.rule.quiet_period => {
                     change_time = change_time.max(other.change_time);
                 }
