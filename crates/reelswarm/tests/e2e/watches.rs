@@ -640,15 +640,18 @@ fn group_shows_which_of_the_restored_watches_were_removed() {
     // An earlier removal of the same rule does not count, and the second pass restores a backup of the resumed watch.
     ben.run_json(&["unwatch", &rule_id]);
     add_private_watch(&ben);
-    for _ in 0..2 {
+    for unrecorded_name in ["unrecorded-1", "unrecorded-2"] {
         ben.back_up_device();
         assert_eq!(ben.run_json(&["unwatch", &rule_id])["is_propagated"], true);
         ben.stop_daemon();
         for directory in [&workspace.get_path("private"), ben.data_directory.parent().unwrap()] {
             assert_eq!(delete_tombstones(directory), 1);
         }
+        write_export(&workspace, unrecorded_name, "secret", 1000);
         ben.restore_device();
         fs::remove_dir_all(ben.data_directory.with_extension("backup")).unwrap();
+        // The watch that continues holds every item of its first listing, so the marker has to follow that.
+        ben.wait_for_json(&["watches"], |reply| reply.to_string().contains(unrecorded_name));
         let is_paused = |rule: &Value| rule["rule_id"] == rule_id && rule["is_paused"] == true;
         ben.wait_for_json(&["watches"], |reply| reply["rules"].as_array().unwrap().iter().any(is_paused));
         workspace.write_source("private/secret.mov", 1000);
