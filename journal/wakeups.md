@@ -36,8 +36,8 @@ ran four at a time on separate cores. [wakeups-polling.patch](wakeups-polling.pa
 | Every lane on the event loop, which polls once in 3 ms | 3.78, 3.82; 9.7 | 2.68, 2.94; 5.2, 5.8 | |
 
 - **Four loops** gain 8% without a rate limit, and 5% of the time at 10 Gbit/s. They start with the transport. With one core, the event loop runs the lanes.
-- **Batches** gain 19% at 1 Gbit/s. Without a rate limit, 4 ms cost 9%, and the RSS rose from 140 to 185 MB, so the members were further apart than their caches. [wakeups-batching.patch](wakeups-batching.patch) therefore waits for the time of ten events, between 1 and 4 ms.
-  **It is not in use:** it adds to the delays from which zones are learned, and `switches` has no valid completion time with it.
+- **Batches** gain 19% at 1 Gbit/s. Without a rate limit, 4 ms cost 9%, and the RSS rose from 140 to 185 MB, so the members were further apart than their caches. The engine therefore waits for the time of ten events, between 1 and 4 ms.
+  That adds to the delays from which zones are learned, so it was held back until [the comparison below](#batches-by-themselves).
 - **Polling at a fixed interval** was meant to remove the wakeups for good. It cost up to 60% of the throughput, probably because a socket then moves one buffer in each interval, and saved nothing beyond the batches.
 - **The sharer's committing thread** was woken for each piece, and now sleeps for 2 ms. One to one on 4 cores: 2.86 and 3.28 s to 2.79 and 3.11 s, which is within the noise between the two series.
 - Pacing the sealing behind uploads from 0.9 instead of 2.7 Gbit/s gave 2.86 and 3.28 against 3.03 and 3.28 s. It would hold the source for the whole upload, and was not adopted.
@@ -54,6 +54,22 @@ My script dropped the completion times of that series. On a saturated host, side
 Without the batches, at `32da0d8a` on an idle host, the last machine of `switches` had 1.36, 1.24 and 1.24 for seeds 701 to 703. It has no control with those seeds; other seeds gave 1.22 to 1.26 before these changes.
 
 The final comparison with `8964bde` has a member at 2.96 against 3.79 s/GB, but that crowd on one disk took 6.9 against 6.1 s, with overlapping ranges. The cause was not traced; the pacing of writes may act on that disk.
+
+## Batches by themselves
+
+`1b2c978e` alternately without and with the batches, on an idle host with 32 cores and no AVX-512. Three cases ran at a time on separate cores, with the same new seeds for both builds. Every output was verified.
+The first run without batches and the second with them had about 40 s of CPU steal.
+
+| Case | Without | With batches |
+|---|---|---|
+| `switches`, six seeds: the last machine | 1.27, 1.26, 1.34, 1.40, 1.30, 1.29 | **1.25, 1.24, 1.24, 1.24, 1.25, 1.26** |
+| The most copies into a switch; CPU s/GB of all daemons | 1.6 to 3.2; 38.1 to 47.7 | 1.7 to 2.0; 34.8 to 37.6 |
+| `flat-sites` at 60 Mbit/s, 240 MB: last; CPU s/GB | 1.08, 1.09, 1.09; 31.4, 23.3, 23.3 | 1.07, 1.10, 1.09; 23.3, 24.6, 23.5 |
+| `flat-sites` at 200 Mbit/s, 500 MB | 1.09, 1.09, 1.10; 15.0, 12.1, 12.3 | 1.09, 1.09, 1.09; 12.1, 11.3, 11.4 |
+| Four fetchers at 1 Gbit/s on tmpfs: ratio; a member's CPU s/GB | 1.010 to 1.012; 5.66, 5.41, 5.20 | 1.012 to 1.017; **4.92, 4.52, 4.48** |
+| Four fetchers on ext4 without a rate limit: a member's CPU s/GB; RSS, MB | 3.35, 3.21, 3.18; 133 to 139 | 3.31, 3.31, 3.21; 135 to 155 |
+
+The batches save 16% at the rate of the main job, and nothing without a rate limit, where the earlier batches of 1 ms already applied. I had feared for `switches`, but it was faster in all six pairs. Why was not traced.
 
 ## Not built
 

@@ -2,29 +2,53 @@
 
 use std::time::Duration;
 
-/// Above this many events in a tick, which is about 2 Gbit/s, events are handled in batches.
-const BATCHING_EVENT_COUNT: usize = 300;
-/// A window holds far more than this delay.
-const BATCH_DELAY: Duration = Duration::from_millis(1);
+use reelswarm_proto::swarm::TICK_INTERVAL;
+
+/// With fewer events in a tick, a batch would be too small to save work.
+const MIN_EVENT_COUNT: u32 = 100;
+/// The events of about two pieces. A larger batch spreads a fast crowd beyond its piece caches.
+const BATCH_EVENT_COUNT: u32 = 10;
+/// The resolution of the timer.
+const MIN_DELAY: Duration = Duration::from_millis(1);
+/// Half of the jitter that the swarm tolerates in its measurements of queues.
+const MAX_DELAY: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub struct EventBatcher {
     /// Since the last tick.
-    event_count: usize,
-    is_batching: bool,
+    event_count: u32,
+    delay: Option<Duration>,
 }
 
 impl EventBatcher {
     pub fn record_event(&mut self) {
-        self.event_count += 1;
+        self.event_count = self.event_count.saturating_add(1);
     }
 
     pub fn handle_tick(&mut self) {
-        self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
+        let event_count = std::mem::take(&mut self.event_count);
+        let compute_delay = || (TICK_INTERVAL * BATCH_EVENT_COUNT / event_count).clamp(MIN_DELAY, MAX_DELAY);
+        self.delay = (event_count >= MIN_EVENT_COUNT).then(compute_delay);
     }
 
     /// Returns how long the engine sleeps after a batch.
     pub fn get_delay(&self) -> Option<Duration> {
-        self.is_batching.then_some(BATCH_DELAY)
+        self.delay
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_is_absent_at_low_rates_and_shrinks_at_high_ones() {
+        let mut batcher = EventBatcher::default();
+        let delays_ms = [99, 100, 500, 5000, 0].map(|event_count| {
+            (0..event_count).for_each(|_| batcher.record_event());
+            batcher.handle_tick();
+            batcher.get_delay().map(|delay| delay.as_millis())
+        });
+        assert_eq!(delays_ms, [None, Some(4), Some(2), Some(1), None]);
     }
 }
