@@ -57,6 +57,9 @@ impl World {
         let start_time = self.now;
         while let Err(violation) = check(self) {
             require!(self.now < start_time + timeout, "{violation}, after {timeout:?} without faults");
+            if (self.now - start_time).subsec_millis() == 0 {
+                self.report_all_adoptions()?;
+            }
             self.advance_clock(CHECK_INTERVAL)?;
         }
         Ok(self.now - start_time)
@@ -116,7 +119,7 @@ impl World {
             for &file_id in machine.disk.copies.keys().chain(machine.disk.outputs.keys()) {
                 let is_retracted = log.get_file_state(file_id) == FileState::Retracted;
                 require!(
-                    !is_retracted || log.find_pending_adoption(file_id).is_some(),
+                    !is_retracted || self.find_unsaved_adoption(file_id, log).is_some(),
                     "machine {machine_index} keeps retracted file {file_id} beyond its grace period"
                 );
             }

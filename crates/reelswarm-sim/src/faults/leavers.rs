@@ -7,13 +7,14 @@ use rand::seq::IteratorRandom;
 use reelswarm_crypto::FileId;
 use reelswarm_log::{FileDescription, FileState, Log, MemberId, Role};
 use reelswarm_proto::replica::Command;
+use reelswarm_proto::sync::SyncState;
 
 use super::oracle::FileRecord;
-use super::workload::{Continuation, MAX_FILE_COUNT};
+use super::workload::Continuation;
 use super::world::World;
 use super::{CheckResult, require};
 
-/// Beyond `MAX_FILE_COUNT`, which most runs reach before their first removal.
+/// Beyond the limit of the other shares, which most runs reach before their first removal.
 const MAX_ADOPTION_COUNT: usize = 6;
 
 pub(super) fn has_current_device(log: &Log, file: &FileRecord) -> bool {
@@ -31,7 +32,8 @@ impl World {
     }
 
     pub fn adopt_file(&mut self, machine_index: usize) {
-        let has_room = self.oracle.files.len() < MAX_FILE_COUNT + MAX_ADOPTION_COUNT;
+        let has_room =
+            self.oracle.files.values().filter(|file| file.original_id.is_some()).count() < MAX_ADOPTION_COUNT;
         let Some(original_id) = self.choose_leaver_file(machine_index).filter(|_| has_room) else { return };
         let original = &self.oracle.files[&original_id];
         let name = original.private_name.clone().unwrap_or_else(|| original.description.name.clone());
@@ -52,6 +54,25 @@ impl World {
         let file_ids = replica.log().list_unreported_adoptions(replica.device_id());
         if !file_ids.is_empty() {
             self.submit_simple_command(machine_index, Command::ReportAdoptions(file_ids));
+        }
+    }
+
+    pub fn report_all_adoptions(&mut self) -> CheckResult {
+        for machine_index in 0..self.machines.len() {
+            let machine = &self.machines[machine_index];
+            if machine.is_running() && machine.get_replica().get_sync_state() != SyncState::Syncing {
+                self.report_adoptions(machine_index);
+                self.drain_actions(machine_index)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn restore_discarded_file(&mut self, machine_index: usize) {
+        let log = self.machines[machine_index].get_replica().log();
+        if let Some(&file_id) = self.oracle.files.keys().filter(|&&id| log.is_discarded(id)).choose(&mut self.rng) {
+            let command = Command::RestoreShare { file_id, root_key: self.get_root_key(machine_index) };
+            self.submit_command(machine_index, command, Continuation::RestoreDiscarded);
         }
     }
 
@@ -94,6 +115,10 @@ impl World {
         files.map(|(&id, _)| id).filter(|&id| matches!(log.get_file_state(id), FileState::Live | FileState::Offered))
     }
 
+    pub fn find_unsaved_adoption(&self, original_id: FileId, log: &Log) -> Option<FileId> {
+        self.iter_adoptions(original_id, log).find(|id| !self.oracle.files[id].is_saved)
+    }
+
     /// Call it when the machine has ended its pin of `file_id`.
     pub fn check_expiry(&mut self, machine_index: usize, file_id: FileId) -> CheckResult {
         let (machine, file) = (&self.machines[machine_index], &self.oracle.files[&file_id]);
@@ -101,7 +126,7 @@ impl World {
         if log.get_file_state(file_id) != FileState::Retracted || file.is_retraction_requested {
             return Ok(());
         }
-        let unsaved_id = self.iter_adoptions(file_id, log).find(|id| !self.oracle.files[id].is_saved);
+        let unsaved_id = self.find_unsaved_adoption(file_id, log);
         require!(
             unsaved_id.is_none(),
             "I11: machine {machine_index} frees discarded file {file_id}, whose adoption {unsaved_id:?} is not saved"

@@ -3,6 +3,7 @@
 //! A seed determines the whole run: the group, the enabled kinds of faults, and every delay. Safety is checked after
 //! each event. Then all faults are healed, and convergence and repair are checked. `docs/simulator.md` lists the checks.
 
+mod discards;
 mod final_checks;
 mod forgery;
 mod injection;

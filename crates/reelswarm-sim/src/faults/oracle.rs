@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_log::{
-    Audience, EntryId, EntryKind, FileDescription, FileState, Holding, Log, Manifest, MemberId, Payload, RemovalTarget,
-    VerifiedEntry,
+    Audience, EntryId, EntryKind, FileDescription, FileState, GroupId, Holding, Log, Manifest, MemberId, Payload,
+    RemovalTarget, VerifiedEntry,
 };
 use reelswarm_proto::durability::{DurabilityMessage, Operation};
 use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
 use reelswarm_proto::sync::SyncState;
 
+use super::discards::{DiscardStatus, check_discarded_state, derive_discard_status, strip_discards};
 use super::leavers::has_current_device;
 use super::projects::{RequestedMembers, has_removed_admin};
 use super::versions::{VersionPaths, derive_lost_files};
@@ -37,13 +38,17 @@ pub(super) struct FileRecord {
     pub is_discard_requested: bool,
     /// The file that this one adopts.
     pub original_id: Option<FileId>,
-    /// A disk has had that retraction or discard. One that failed must end no pin.
+    /// A disk has had the sharer's retraction. One that failed must end no pin.
     pub is_retraction_stored: bool,
+    /// A disk has had a discard. That permits a machine to end its own pin, and only while its log shows the discard.
+    is_discard_stored: bool,
     /// The machines that have a complete, synced and pinned copy.
     pub pinning_machines: BTreeSet<usize>,
     /// The machines that have asked for a successor since their last release. Their pins replace no lost one.
     releasing_machines: BTreeSet<usize>,
-    /// When faults destroyed the pinned copies that have not been replaced.
+    /// The machines that have sent a receipt for their present pin, which a power loss must therefore not destroy.
+    confirming_machines: BTreeSet<usize>,
+    /// When faults or discards destroyed the pinned copies that have not been replaced.
     pin_loss_times: Vec<Duration>,
     /// The other pins that faults have destroyed.
     replaced_pin_count: usize,
@@ -67,6 +72,8 @@ pub(super) struct FileRecord {
     pub required_readers: BTreeSet<DeviceId>,
     /// The IDs of the processes that have seen a retraction.
     retracting_processes: BTreeSet<u64>,
+    /// The IDs of the processes that have seen a discard.
+    discarding_processes: BTreeSet<u64>,
 }
 
 impl FileRecord {
@@ -92,8 +99,10 @@ impl FileRecord {
             is_discard_requested: false,
             original_id: None,
             is_retraction_stored: false,
+            is_discard_stored: false,
             pinning_machines: BTreeSet::new(),
             releasing_machines: BTreeSet::new(),
+            confirming_machines: BTreeSet::new(),
             pin_loss_times: Vec::new(),
             replaced_pin_count: 0,
             past_holders: BTreeSet::new(),
@@ -105,6 +114,7 @@ impl FileRecord {
             withheld_members: BTreeSet::new(),
             required_readers: BTreeSet::new(),
             retracting_processes: BTreeSet::new(),
+            discarding_processes: BTreeSet::new(),
         }
     }
 
@@ -125,7 +135,19 @@ impl FileRecord {
         });
     }
 
-    /// Only a fault may take a saved file below its copy count.
+    /// A power loss drops a new pin whose record is unsynced. If that pin had replaced a lost one, the loss counts again.
+    fn record_start_without_pin(&mut self, machine_index: usize, now: Duration) {
+        // Otherwise the result would depend on whether any check has run since the receipts of that loss expired.
+        self.forget_repaired_losses(now);
+        let is_unconfirmed =
+            self.pinning_machines.contains(&machine_index) && !self.confirming_machines.contains(&machine_index);
+        if is_unconfirmed && self.replaced_pin_count > 0 {
+            self.replaced_pin_count -= 1;
+            self.record_copy_loss(machine_index, now);
+        }
+    }
+
+    /// Only a fault or a discard may take a saved file below its copy count.
     fn check_pin_count(&self, file_id: FileId, invariant: &str) -> CheckResult {
         let Self { pinning_machines, description: FileDescription { copy_count, .. }, .. } = self;
         let (is_protected, lost_pin_count) = (self.is_saved && !self.is_retraction_stored, self.pin_loss_times.len());
@@ -137,16 +159,39 @@ impl FileRecord {
         Ok(())
     }
 
-    fn check_listing(&mut self, file_id: FileId, log: &Log, process_id: u64) -> CheckResult {
-        let state = log.get_file_state(file_id);
-        require!(state != FileState::Conflicted, "P2: {file_id} is conflicted, but its sharer signed one share");
-        let may_be_discarded = self.is_discard_requested && !has_current_device(log, self);
+    /// `base_log` is `log` without its discards.
+    fn check_discard(&mut self, file_id: FileId, log: &Log, base_log: &Log, process_id: u64) -> CheckResult {
+        let status =
+            if self.is_discard_requested { derive_discard_status(log, file_id) } else { DiscardStatus::Absent };
+        let (state, base_state) = (log.get_file_state(file_id), base_log.get_file_state(file_id));
+        check_discarded_state(file_id, status, state, base_state)?;
         require!(
-            !state.is_retracted() || self.is_retraction_requested || may_be_discarded,
-            "P2: {file_id} is retracted, but neither by its sharer nor by an admin after the sharer's removal"
+            state == base_state || !state.is_retracted() || !has_current_device(log, self),
+            "P2: {file_id} is discarded, but its sharer has a current device"
         );
-        // A discard ends with the removal on which it rests, or with a restoration.
-        if state.is_retracted() && !may_be_discarded {
+        if status != DiscardStatus::Absent {
+            self.discarding_processes.insert(process_id);
+        }
+        // The sharer's retraction compacts the `Share`.
+        require!(
+            status != DiscardStatus::Absent
+                || base_state.is_retracted()
+                || !self.discarding_processes.contains(&process_id),
+            "I13: the discard of {file_id} has disappeared"
+        );
+        Ok(())
+    }
+
+    /// `base_log` is `log` without its discards.
+    fn check_listing(&mut self, file_id: FileId, log: &Log, base_log: &Log, process_id: u64) -> CheckResult {
+        self.check_discard(file_id, log, base_log, process_id)?;
+        let state = base_log.get_file_state(file_id);
+        require!(state != FileState::Conflicted, "P2: {file_id} is conflicted, but its sharer signed one share");
+        require!(
+            !state.is_retracted() || self.is_retraction_requested,
+            "P2: {file_id} is retracted, but not by its sharer"
+        );
+        if state.is_retracted() {
             self.retracting_processes.insert(process_id);
         }
         require!(
@@ -154,7 +199,7 @@ impl FileRecord {
             "I13: {file_id} is {state} after its retraction"
         );
         require!(
-            state != FileState::Voided || has_rejection(log, file_id) || may_be_discarded,
+            state != FileState::Voided || has_rejection(log, file_id),
             "I13: {file_id} is voided without a rejection"
         );
         if let Some(file) = log.get_file(file_id) {
@@ -228,7 +273,7 @@ impl Oracle {
         })
     }
 
-    fn check_log(&mut self, log: &Log, founder_id: DeviceId, process_id: u64) -> CheckResult {
+    fn check_log(&mut self, log: &Log, group_id: GroupId, founder_id: DeviceId, process_id: u64) -> CheckResult {
         let entry_ids: Vec<_> = log.iter_entries().map(VerifiedEntry::id).collect();
         if self.checked_entry_ids.insert(process_id, entry_ids.clone()).as_ref() == Some(&entry_ids) {
             return Ok(());
@@ -250,7 +295,9 @@ impl Oracle {
             require!(!is_lost || file.has_sharer_lost_copy, "P2: {file_id} is lost, but its sharer has kept its copy");
         }
         self.version_paths.check_log(log, &lost_ids)?;
-        self.files.iter_mut().try_for_each(|(&file_id, file)| file.check_listing(file_id, log, process_id))
+        let stripped_log = strip_discards(log, group_id);
+        let base_log = stripped_log.as_ref().unwrap_or(log);
+        self.files.iter_mut().try_for_each(|(&file_id, file)| file.check_listing(file_id, log, base_log, process_id))
     }
 }
 
@@ -271,10 +318,14 @@ impl World {
             self.oracle.history.insert(entry.id(), entry);
         }
         let stored_log = LazyCell::new(|| machine.disk.load_log(self.group_id));
-        for (&file_id, file) in &mut self.oracle.files {
-            if has_entries && (file.is_retraction_requested || file.is_discard_requested) && !file.is_retraction_stored
-            {
-                file.is_retraction_stored = stored_log.get_file_state(file_id).is_retracted();
+        let stripped_log = LazyCell::new(|| strip_discards(&stored_log, self.group_id));
+        for (&file_id, file) in self.oracle.files.iter_mut().filter(|_| has_entries) {
+            if file.is_retraction_requested && !file.is_retraction_stored {
+                let base_log = stripped_log.as_ref().unwrap_or(&stored_log);
+                file.is_retraction_stored = base_log.get_file_state(file_id).is_retracted();
+            }
+            if file.is_discard_requested && !file.is_discard_stored {
+                file.is_discard_stored = derive_discard_status(&stored_log, file_id) != DiscardStatus::Absent;
             }
         }
         if has_loss {
@@ -356,20 +407,17 @@ impl World {
         self.record_key_recipients(machine_index);
         let founder_id = self.machines[FOUNDER_INDEX].device.device_id;
         let process = self.machines[machine_index].get_process();
-        let result = self.oracle.check_log(process.replica.log(), founder_id, process.process_id);
+        let result = self.oracle.check_log(process.replica.log(), self.group_id, founder_id, process.process_id);
         result.map_err(|violation| format!("{violation}, on machine {machine_index}"))?;
         self.check_pins(machine_index)?;
         self.check_saved_shares(machine_index)
     }
 
-    /// A power loss drops a new pin whose record is unsynced. If that pin had replaced a lost one, the loss counts again.
     pub fn record_unsynced_pins(&mut self, machine_index: usize) {
         let replica = self.machines[machine_index].get_replica();
         for (&file_id, file) in &mut self.oracle.files {
-            let is_pinned = replica.get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
-            if !is_pinned && file.replaced_pin_count > 0 && file.pinning_machines.contains(&machine_index) {
-                file.replaced_pin_count -= 1;
-                file.record_copy_loss(machine_index, self.now);
+            if !replica.get_local_copy(file_id).is_some_and(|copy| copy.is_pinned) {
+                file.record_start_without_pin(machine_index, self.now);
             }
         }
     }
@@ -387,10 +435,14 @@ impl World {
             let machines = &mut file.pinning_machines;
             let has_changed = if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) };
             if has_changed && !is_pinned {
+                let state = machine.get_replica().log().get_file_state(file_id);
+                file.pin_loss_times
+                    .extend((file.is_discard_stored && state == FileState::Retracted).then_some(self.now));
                 // A handover that began before a discard can end after it.
                 expired_ids.extend((!file.releasing_machines.remove(&machine_index)).then_some(file_id));
             }
             if has_changed {
+                file.confirming_machines.remove(&machine_index);
                 changes.push((file_id, if is_pinned { "check.PinCreated" } else { "check.PinReleased" }));
             }
             file.check_pin_count(file_id, "I11")?;
@@ -442,6 +494,7 @@ impl World {
             "I4: machine {machine_index} issues a receipt before it reconciles"
         );
         let stored_log = machine.disk.load_log(self.group_id);
+        let stored_log = strip_discards(&stored_log, self.group_id).unwrap_or(stored_log);
         // A retraction can share the transaction that the receipt waited for.
         let is_withdrawn = stored_log.get_file_state(file_id) == FileState::Retracted;
         require!(
@@ -452,8 +505,48 @@ impl World {
             receipt.claim.pin_id.is_none() || file.past_holders.contains(&machine.device.device_id),
             "I10: machine {machine_index} issues a receipt for {file_id} before the ciphertext is on disk"
         );
+        file.confirming_machines.extend(receipt.claim.pin_id.map(|_| machine_index));
         file.has_key_holder = file.has_key_holder
             || (machine.device.device_id != file_id.device() && machine.get_replica().unwrap_file_key(file_id).is_ok());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reelswarm_crypto::{SealedDigest, ShareKind};
+
+    use super::*;
+
+    /// Machine 2 loses one of two pins at time zero. Machine 1 replaces it, and starts without that pin at `start_time`.
+    fn check_restart(has_sent_receipt: bool, start_time: Duration) -> CheckResult {
+        let file_id = FileId::from_bytes([1; FileId::LENGTH]);
+        let description = FileDescription {
+            name: "cut.mov".into(),
+            size_bytes: 0,
+            kind: ShareKind::File,
+            tags: Vec::new(),
+            copy_count: 2,
+            shared_at_unix_seconds: 0,
+        };
+        let manifest = Manifest { root: Digest::from_bytes([0; _]), sealed_digest: SealedDigest::from_bytes([0; _]) };
+        let sharer = MemberId::from_founder(file_id.device());
+        let mut file = FileRecord::new(file_id, sharer, Audience::Everyone, description, manifest, BTreeSet::new());
+        (file.is_saved, file.pinning_machines) = (true, BTreeSet::from([2, 3]));
+        file.record_copy_loss(2, Duration::ZERO);
+        file.pinning_machines.insert(1);
+        file.confirming_machines.extend(has_sent_receipt.then_some(1));
+
+        file.record_start_without_pin(1, start_time);
+        file.forget_repaired_losses(start_time);
+        file.pinning_machines.remove(&1);
+        file.check_pin_count(file_id, "I11")
+    }
+
+    #[test]
+    fn loss_counts_again_only_if_its_replacement_had_no_receipt() {
+        assert_eq!(check_restart(false, RECEIPT_LIFETIME / 2), Ok(()));
+        assert_eq!(check_restart(false, RECEIPT_LIFETIME), Ok(()));
+        assert!(check_restart(true, RECEIPT_LIFETIME).is_err());
     }
 }

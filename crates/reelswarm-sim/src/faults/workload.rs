@@ -17,7 +17,6 @@ use crate::cluster::Device;
 use crate::cluster::JobKey;
 
 pub(super) const MAX_MACHINE_COUNT: usize = 10;
-pub(super) const MAX_FILE_COUNT: usize = 14;
 const MAX_REMOVAL_COUNT: usize = 3;
 const MAX_PIECE_COUNT: u64 = 6;
 
@@ -44,13 +43,20 @@ pub(super) enum Operation {
     ReviewRemovals,
     Adopt,
     Discard,
+    RestoreDiscarded,
 }
 
-pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 20] = [
-    (Operation::Share, 6),
+/// The two workloads of a run. Each has its own files and its own limit, so that neither displaces the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Workload {
+    /// Files for the whole group, and the membership.
+    Plain,
+    /// Project files, adoptions and their later versions, rosters and discards.
+    Extended,
+}
+
+const FILE_OPERATION_WEIGHTS: [(Operation, u32); 9] = [
     (Operation::ShareVersion, 5),
-    (Operation::ShareInProject, 5),
-    (Operation::ChangeRoster, 4),
     (Operation::Fetch, 4),
     (Operation::FetchLatest, 2),
     (Operation::DeleteOutput, 2),
@@ -59,15 +65,40 @@ pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 20] = [
     (Operation::UnseedEverywhere, 3),
     (Operation::Retract, 4),
     (Operation::Reshare, 4),
+];
+const PLAIN_OPERATION_WEIGHTS: [(Operation, u32); 7] = [
+    (Operation::Share, 6),
     (Operation::CollectGarbage, 6),
     (Operation::Drain, 3),
     (Operation::AdmitMember, 2),
     (Operation::AdmitDevice, 1),
     (Operation::Remove, 1),
     (Operation::ReviewRemovals, 2),
+];
+const EXTENDED_OPERATION_WEIGHTS: [(Operation, u32); 5] = [
+    (Operation::ShareInProject, 5),
+    (Operation::ChangeRoster, 4),
     (Operation::Adopt, 5),
     (Operation::Discard, 5),
+    (Operation::RestoreDiscarded, 2),
 ];
+
+impl Workload {
+    pub fn iter_operation_weights(self) -> impl Iterator<Item = (Operation, u32)> {
+        let own_weights: &[_] = match self {
+            Self::Plain => &PLAIN_OPERATION_WEIGHTS,
+            Self::Extended => &EXTENDED_OPERATION_WEIGHTS,
+        };
+        FILE_OPERATION_WEIGHTS.iter().chain(own_weights).copied()
+    }
+
+    fn max_file_count(self) -> usize {
+        match self {
+            Self::Plain => 14,
+            Self::Extended => 7,
+        }
+    }
+}
 
 /// What the simulator does when a command completes.
 #[derive(Default)]
@@ -87,11 +118,20 @@ pub(super) enum Continuation {
     Retract(FileId),
     Reshare(FileId),
     Discard,
+    RestoreDiscarded,
     Admit(Box<Device>),
 }
 
 impl World {
-    pub fn run_operation(&mut self, machine_index: usize, operation: Operation) -> CheckResult {
+    fn list_workload_files(&self, workload: Workload) -> Vec<FileId> {
+        let get_workload = |file_id| match &self.oracle.files[&self.oracle.version_paths.get_path(file_id)[0]] {
+            FileRecord { audience: Audience::Everyone, original_id: None, .. } => Workload::Plain,
+            _ => Workload::Extended,
+        };
+        self.oracle.files.keys().copied().filter(|&file_id| get_workload(file_id) == workload).collect()
+    }
+
+    pub fn run_operation(&mut self, machine_index: usize, workload: Workload, operation: Operation) -> CheckResult {
         let machine = &self.machines[machine_index];
         // The daemon makes commands wait while it is syncing.
         if !machine.is_running() || machine.get_replica().get_sync_state() == SyncState::Syncing {
@@ -103,15 +143,19 @@ impl World {
             Operation::ShareVersion => self.rng.random_bool(0.9),
             _ => false,
         };
-        let files = self.oracle.files.iter().filter(|(_, file)| !needs_own_file || file.sharer == member_id);
-        let file_id = files.map(|(file_id, _)| *file_id).choose(&mut self.rng);
+        let file_ids = self.list_workload_files(workload);
+        let is_full = file_ids.len() >= workload.max_file_count();
+        let is_eligible = |file_id: &FileId| !needs_own_file || self.oracle.files[file_id].sharer == member_id;
+        let file_id = file_ids.into_iter().filter(is_eligible).choose(&mut self.rng);
         self.trace_event(machine_index, format_args!("runs {operation:?}, file {file_id:?}"));
         self.count_event(format!("command.{operation:?}"));
         match (operation, file_id) {
+            (Operation::Share | Operation::ShareInProject | Operation::ShareVersion, _) if is_full => {}
             (Operation::Share, _) => self.begin_share(machine_index, None, None),
             (Operation::ShareInProject, _) => {
-                let audience = self.choose_audience(machine_index);
-                self.begin_share(machine_index, None, audience);
+                if let Some(audience) = self.choose_audience(machine_index) {
+                    self.begin_share(machine_index, None, Some(audience));
+                }
             }
             (Operation::ChangeRoster, _) => self.change_roster(machine_index),
             (Operation::CollectGarbage, _) => self.submit_simple_command(machine_index, Command::CollectGarbage),
@@ -125,6 +169,7 @@ impl World {
             (Operation::ReviewRemovals, _) => self.review_removals(machine_index),
             (Operation::Adopt, _) => self.adopt_file(machine_index),
             (Operation::Discard, _) => self.discard_file(machine_index),
+            (Operation::RestoreDiscarded, _) => self.restore_discarded_file(machine_index),
             (_, None) => {}
             (Operation::ShareVersion, Some(_)) => self.begin_share(machine_index, file_id, None),
             (Operation::FetchLatest, Some(file_id)) => self.fetch_latest(machine_index, file_id),
@@ -168,9 +213,6 @@ impl World {
     }
 
     fn begin_share(&mut self, machine_index: usize, replaced_id: Option<FileId>, requested: Option<Audience>) {
-        if self.oracle.files.len() >= MAX_FILE_COUNT {
-            return;
-        }
         let description = FileDescription {
             name: format!("cut-{}.mov", self.allocate_id()),
             size_bytes: self.rng.random_range(0..=MAX_PIECE_COUNT) * MIN_PIECE_BYTES as u64,
@@ -325,6 +367,7 @@ impl World {
                 self.count_event("completed.Retract");
             }
             (Continuation::Discard, Ok(_)) => self.count_event("completed.Discard"),
+            (Continuation::RestoreDiscarded, Ok(_)) => self.count_event("completed.RestoreDiscarded"),
             (Continuation::Admit(mut device), Ok(_)) => {
                 device.store_contacts(machine.get_replica().log());
                 let joiner_index = self.add_machine(*device);

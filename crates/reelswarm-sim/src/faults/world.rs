@@ -14,11 +14,13 @@ use reelswarm_proto::transfer::TransferKind;
 use super::injection::{FAULT_WEIGHTS, FaultEnd};
 use super::oracle::Oracle;
 use super::transfer::{TransferEvent, TransferPacket, Transfers};
-use super::workload::{Continuation, OPERATION_WEIGHTS};
+use super::workload::{Continuation, Operation, Workload};
 pub(super) use crate::cluster::FOUNDER_INDEX;
 use crate::cluster::{self, CheckResult, Device, Scenario};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(120);
+/// That an operation of `Workload::Extended` follows one of `Workload::Plain`.
+const EXTENDED_OPERATION_PROBABILITY: f64 = 0.75;
 const VOLUME_BYTES: u64 = 1 << 40;
 
 pub(super) struct Faults;
@@ -45,8 +47,10 @@ impl World {
     fn run_fault_phase(&mut self) -> CheckResult {
         let mut scale_weight = |weight: u32| weight * [0, 1, 1, 4][self.rng.random_range(0..4)];
         let fault_weights = FAULT_WEIGHTS.map(|(fault, weight)| (fault, scale_weight(weight)));
-        let operation_weights =
-            OPERATION_WEIGHTS.map(|(operation, weight)| (operation, weight / 2 + scale_weight(weight)));
+        let [plain_weights, extended_weights] = [Workload::Plain, Workload::Extended].map(|workload| {
+            let weights = workload.iter_operation_weights();
+            Vec::from_iter(weights.map(|(operation, weight)| (operation, weight / 2 + scale_weight(weight))))
+        });
         let fault_probability = self.rng.random_range(0.05..0.4);
         let end_time = self.now + FAULT_PHASE_DURATION;
         while self.now < end_time {
@@ -55,14 +59,31 @@ impl World {
                 if let Ok(&(fault, _)) = fault_weights.choose_weighted(&mut self.rng, |(_, weight)| *weight) {
                     self.inject_fault(machine_index, fault)?;
                 }
-            } else if let Ok(&(operation, _)) = operation_weights.choose_weighted(&mut self.rng, |(_, weight)| *weight)
-            {
-                self.run_operation(machine_index, operation)?;
+            } else {
+                self.run_random_operation(machine_index, Workload::Plain, &plain_weights)?;
+                if self.rng.random_bool(EXTENDED_OPERATION_PROBABILITY) {
+                    // Discards, restorations and changes of a roster need an admin.
+                    let machine_index = match self.rng.random_ratio(1, 3) {
+                        true => FOUNDER_INDEX,
+                        false => self.rng.random_range(0..self.machines.len()),
+                    };
+                    self.run_random_operation(machine_index, Workload::Extended, &extended_weights)?;
+                }
             }
             let delay = self.draw_delay(5, 4000);
             self.advance_clock(delay)?;
         }
         Ok(())
+    }
+
+    fn run_random_operation(
+        &mut self,
+        machine_index: usize,
+        workload: Workload,
+        weights: &[(Operation, u32)],
+    ) -> CheckResult {
+        let choice = weights.choose_weighted(&mut self.rng, |(_, weight)| *weight);
+        self.run_operation(machine_index, workload, choice.expect("some weights are positive").0)
     }
 
     /// Returns the index of a new machine that has no process yet.

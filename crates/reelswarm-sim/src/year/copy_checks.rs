@@ -265,7 +265,7 @@ impl World {
     }
 
     /// Expects exactly one spare pin unless storage devices have the requested number, and otherwise none.
-    /// If those are all in one site, one further pin in another site is no surplus.
+    /// If those are all in one site, it expects exactly one further pin, in another site.
     fn check_pin_count(
         &mut self,
         file_id: FileId,
@@ -279,24 +279,26 @@ impl World {
         let get_site = |&index: &usize| self.scenario.profiles[index].site_index;
         let storage_pinners = pinners.iter().filter(|&&index| self.machines[index].info.is_storage);
         let storage_sites = BTreeSet::from_iter(storage_pinners.map(get_site));
-        let has_site_pin =
-            storage_sites.len() == 1 && pinners.iter().any(|index| !storage_sites.contains(&get_site(index)));
+        let second_site_indexes =
+            self.list_machines(|index| storage_sites.len() == 1 && !storage_sites.contains(&get_site(&index)));
+        let has_site_pin = pinners.iter().any(|index| second_site_indexes.contains(index));
         if pinners.len() <= copy_count + usize::from(storage_count < copy_count || has_site_pin) {
             self.clear_deadline(file_id, ViolationKind::SurplusPin);
         } else if self.are_connected(pinners) {
             conditions.push((file_id, ViolationKind::SurplusPin));
         }
-        let has_room = |index: &usize| {
+        let is_eligible = |index: &usize| {
             !pinners.contains(index)
+                && (storage_count < copy_count || second_site_indexes.contains(index))
                 && usages[*index].room_bytes >= size_bytes
                 && self.scenario.profiles[*index].low_room_time.is_none_or(|time| self.now > time + SPARE_PAUSE)
         };
-        if storage_count >= copy_count || pinners.len() != copy_count {
+        if (storage_count >= copy_count && storage_sites.len() > 1) || pinners.len() != copy_count {
             self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
         } else if self.now >= self.oracle.files[&file_id].copies.detection_time
             && self.are_connected(pinners)
             && self.count_current_pins(pinners[0], file_id) <= copy_count
-            && self.list_reachable_members(pinners[0]).iter().any(has_room)
+            && self.list_reachable_members(pinners[0]).iter().any(is_eligible)
         {
             conditions.push((file_id, ViolationKind::SpareCopyMissing));
         }
