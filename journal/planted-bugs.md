@@ -24,6 +24,22 @@ Simulated pieces have no payload, so this bug was planted in the daemon: `store_
 the signed hash. The unit test `piece_with_wrong_content_index_length_or_signer_is_not_stored` failed at its first case,
 in which a piece with one flipped bit was `Stored` instead of `Invalid`. Without the bug it passes.
 
+## Discards and the second site
+
+The same method, for the [restored checks](second-reading-of-tests.md#checks-that-projects-and-leavers-had-weakened). "Before" is the oracle of `1b2c978e` with the present workload. The first four ran on the 17 seeds below 400
+that complete a discard, of which 4 restore one. The fifth ran on seeds 0 to 19, and the last on five days of the years 1, 5, 9, 13, 17 and 21. Without a bug, none of these has that violation.
+
+| Bug | Change | Failed seeds before | Now | Violation |
+|---|---|---|---|---|
+| A discard only voids | `files.rs` ignores `is_discarded` | 0 | 17 | I13: voided, but its discard is effective |
+| A discard lapses | `decisions.rs` ignores it once the group has two removal targets | 0 | 14 | I13: live, but its discard is effective |
+| A restoration ends the pins | `copies/mod.rs` ends the pin of a live file whose grace period was running | 0 | 2 | I11: too few pins |
+| An adoption is always pending | `find_pending_adoption` returns one for every discarded file | 0 | 16 | A copy outlasts its grace period |
+| A start drops every pin | `durability/mod.rs` loads the records without them | 13 | 13 | I11, so the changed excuse for a power loss does not hide it |
+| No pin in a second site | `select_site_holder` returns none | 0 | 3 | `SpareCopyMissing` |
+
+The stricter check of a discarded file's receipts has had no planted bug.
+
 ## Mistakes in the simulator
 
 - Seed 297 indexed past the end of a list, because an admission completed after the faults had ended.

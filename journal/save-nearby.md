@@ -107,9 +107,7 @@ All sixteen runs have ended without a lost file. The first five ran the placemen
 Seeds 0 to 2,253 of the fault simulator lost no saved file, and seed 1740 showed [a bug](bugs/keys/pin-without-its-rekey-is-never-repaired.md). With its fix and the other two changes,
 seeds 0 to 399 and 500 to 10,199 ran, before `adopt` and `discard` joined the simulator's operations.
 
-**Seed 7635 violates I11, also at `d7e7a08e`, and is not fixed.** A restore destroys one of a saved file's two pins. A third machine creates a pin, and crashes before it has sent a receipt for it. When it starts again without that pin,
-15.9 s after the restore, the check finds one pin and no loss. So the file did lose a pin to a fault, and the product released none. By reading, `check_pins` forgets that loss, whose 15 s are just over, before it removes the unsynced pin
-that was to replace it. `record_unsynced_pins` covers only losses that were forgotten earlier. No run has confirmed this, and a change of the check needs a second reader.
+Seed 7635 violated I11, through [an error of the check](second-reading-of-tests.md#seed-7635).
 
 **The rereads are not halved.** Counters by cause, over 90 days of six seeds, show why. Of 5 to 10 bytes read for each sealed byte, 4.4 to 6 are the first read of a new pin, which no pin may skip, and up to
 1.9 more are cached copies that become pins. Releases account for 0.4 to 2. Halving needs half as many pins, and these groups have an incident every six days. Saving nearby adds a pin in a site without storage, and so does the third pin beside
@@ -146,12 +144,11 @@ trials was not established. One more run of `busy_replicas crowd`, on a noisy ho
 
 ## What remains
 
-- Settle seed 7635 at `d7e7a08e`, and repeat the 10,000 seeds and the sixteen runs on one commit.
 - Try an equal weight for a first replica on the uplink of a crowd's member (`MIN_REPLICA_WEIGHTS`), on real machines. [Earlier trials](contention.md#the-weight-of-data-at-risk) found little cost there.
 - The crowd simulator still puts the replica in another site. [A patch](save-nearby-crowd-sim.patch) makes it choose a near one and adds the later copy. With it, two of twelve scenarios exceeded their limits on one seed:
   the last fetcher of `dozen-limited-pairs` (1.74 against 1.7) and the median of `peak-hour` (1.86 against 1.8). In `peak-hour` it is [the cost of the second transfer](simulated-full-size.md#what-remains).
 - The studios `limit-lan` and `fast-10x` have not run again.
 - Uploads and relaying should count as load in the report.
-- The simulated year has no check that a file reaches a second site, and no fault that destroys a site.
+- The simulated year has no fault that destroys a site. It requires a second site only of a file whose requested pins are all on storage devices, or that can move to one.
 - The copies of retracted files have their own order of candidates, without costs.
 - A repair that lasts longer than 6 hours sends files to remote workstations, and later to storage devices again.

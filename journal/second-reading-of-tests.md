@@ -102,7 +102,7 @@ A tester who wrote none of them read each change of an existing assertion, oracl
 | Two tests in `tests/browser/test_decisions.py` | They select a checkbox by role and name, because the card of sites has rows with the same labels | No second reading. No assertion changed |
 | `dozen-limited-pairs` in `bench/tests/test_simulate.py` | The limit of 1.7 for the last fetcher of seed 1 failed with 1.85. That check is now an expected failure. Ten seeds must have a mean of 1.45 and a worst of 1.9, with at most two above 1.7 | **Weaker:** the second reader did not accept the mean as a replacement, since chance is not shown to be the cause. The rise came after `b6514a0c`, probably with `b2742848`. `3bc27e3` has a mean of 1.408 and a worst of 1.84, with one seed above 1.7; `ebb96e59` has 1.414 and 1.85, with two |
 | `watch_that_began_on_a_bare_mount_point_…` | It waited for a text that the state always had, and once wrote its new item before the first listing, which then held it. It now waits until the old item is held | Stricter |
-| The year's `SurplusPin` | Allows one pin in a second site if all storage pins are in one | **Weaker by that pin,** which the policy now places on purpose |
+| The year's `SurplusPin` | Allows one pin in a second site if all storage pins are in one | **Weaker by that pin,** which the policy now places on purpose. It is [now required](#checks-that-projects-and-leavers-had-weakened) |
 | The bound of `saved`; the fault test's sessions | The best replica may be in any site; `Popen` replaces `setsid` | Stricter; as strict |
 | The crowd simulator's slow site links; the relay test's lagging fetcher | A limit on the mean of three seeds; a delay of 300 ms instead of 100 | **Weaker:** one seed may exceed the limit, and a smaller lag is no longer covered |
 | `mount/shows_only_readable_files` | A followed link into a mount is now refused before any open, so `Permission denied` is expected through an overlay instead | No second reading. Both refusals are checked |
@@ -121,7 +121,7 @@ A tester who wrote none of them read three changes.
 
 ## Two scenarios that passed only under load
 
-Both passed repeatedly on a saturated host, and failed in about half of the runs on an idle one. Each sampled a result that the daemon writes in the background. **No second reader has checked these changes.**
+Both passed repeatedly on a saturated host, and failed in about half of the runs on an idle one. Each sampled a result that the daemon writes in the background. A second reader found the equality checks of both intact.
 
 | Scenario | Failure | Change |
 |---|---|---|
@@ -129,3 +129,41 @@ Both passed repeatedly on a saturated host, and failed in about half of the runs
 | `leavers/adoption_keeps_content_and_audience` | Some of four events were missing at once, in 3 of 6 runs | It waits for them, and then still requires exactly those |
 
 So a new scenario has to be repeated on an idle host too.
+
+## Checks that projects and leavers had weakened
+
+A second reader compared the simulators and the bound with `8964bde`, and found these. Someone who had written none of them made the changes. [Planted bugs](planted-bugs.md#discards-and-the-second-site) show that each check can fail, and that the earlier ones did not.
+
+| Check | Weakness | Now |
+|---|---|---|
+| The state of a file (P2, I13) | A requested discard excused a voided file, and one that returned after a retraction | The checks of `8964bde` run unchanged on the log without its discards. `faults/discards.rs` derives from the entries whether a discard is effective, restored or disputed, and requires the matching state. Only a removed admin's signature, or a second `Share`, leaves a choice |
+| The pins of a saved file (I10, I11) | A stored discard ended the protection for good, also after `restore` | Only the sharer's retraction ends it. A pin that a machine ends while its own log shows the discard counts like one that a fault destroyed, and so does nothing else. No seed had restored a discarded file; that is now an operation |
+| Receipts | A discard excused a receipt before the entries were on disk. No reader had listed this one | It is checked against the log without discards |
+| Copies after the grace period | It trusted the product's `find_pending_adoption` | It uses the oracle's adoptions and `is_saved`. The machines now report their adoptions each second after the healing too, as the daemon does |
+| The workload | Project files took part of the 14 files, and the four new operations took 19 of 78 draws | The 16 earlier operations have their weights, their rate and 14 files again. A second workload with its own files follows three quarters of them, which keeps the rate of the new operations. A seed costs about twice as much |
+| The year's `SurplusPin` | It allowed a pin in a second site, which nothing required | The allowance is the documented policy, and stays. `SpareCopyMissing` now requires that pin, so the count is exact again |
+| The reference index | Its server is the only storage device, and so a quorum by itself | Right. It is a benchmark's data, and no check. Three daemons cannot be a quorum beside 12 storage devices that do not exist, and stayed `isolated`, also with `8964bde`. Both versions were timed on the changed data. It does not measure the search for a quorum, which the group benchmarks and the fault simulator run |
+| `compute_fetcher_bounds` | It counts every link on the way | As strict. See below |
+
+The stricter checks found no bug in the product. About one seed in 25 completes a discard, because few remove a whole member.
+
+### The bound
+
+The function of `8964bde` and the present one give the same 80,520 bounds, to nine digits: those of the seven scenarios at seven scales and of the 41 simulated ones, each with seeds 1 to 3. None of these has a switch, which the old one ignored.
+
+Studios had no bound then. In 69 of the 70 (not `studio-2000`), with the same seeds, each bound of the cut was compared with the time of one copy on the fetcher's slowest idle link. It is longer only for these reasons:
+
+| Reason | Studios | Largest factor | Rule of the targets |
+|---|---|---|---|
+| Another requested file of the same or a higher priority | `overlapping`, `narrow-urgent`, `studio-200` | 2.0 | They share a link fairly |
+| The sharer's outage before one copy has left | The four `sharer-*` cases with an outage | 2.0 | It counts until then |
+| A Wi-Fi cell carries a copy for each member | `wifi`, and that class in the generated studios | 3.9 | **More lenient than "each file crosses each link once".** Unicast cannot do that on a shared medium, and the probe that set the targets for Wi-Fi counts the same copies. No other class gains from it |
+
+The comparison names a reason for each longer bound, and does not compute its length a second time.
+
+### Seed 7635
+
+The check was wrong. At `d7e7a08e`, a restore destroys a pin at 32.9 s. Machine 1 creates the replacement at 34.9 s, and loses power at 36.6 s, before it has sent a receipt for it. It starts without that pin at 48.8 s. The product released nothing.
+
+Such a power loss was excused if the first loss still counted, or if it had been forgotten, which happens after 15 s, at 47.9 s. But losses were forgotten only when some replica changed, and none did in those 0.9 s. The start then found no forgotten loss to count again,
+and the check that followed forgot it. The start now forgets first. With that line alone, the seed passes at `d7e7a08e`. In exchange, the excuse is narrower: it no longer covers a pin for which a receipt was sent. A unit test has both cases.
