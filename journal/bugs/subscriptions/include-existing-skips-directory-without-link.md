@@ -1,4 +1,4 @@
-# `--include-existing` skips a delivered directory that has lost a link
+# `--include-existing` skipped a delivered directory that had lost a link
 
 Found by a tester who tried to break an earlier fix.
 
@@ -9,14 +9,18 @@ fetched nothing, as it did before the checks of earlier outputs.
 
 ## Cause
 
-The record of an output notices only changes of regular files.
+The record of an output noticed only changes of regular files. And an unchanged mtime of the root was taken for an unchanged tree, although no
+deletion in a subdirectory changes it. That second cause was found by reading, during the fix.
 
 ## Fix
 
-Not fixed. Comparing the mtime of the root noticed it there, but [fetched every opened directory
-again](include-existing-fetches-opened-directory-again.md). Inspecting the other items was not tried. `fetch`
-delivers the directory.
+The comparison with the record also inspects each link and directory. The root's mtime replaces that comparison only if nothing in the tree is later than the share.
+
+## Other attempts and what remains
+
+Comparing only the mtime of the root [fetched every opened directory again](include-existing-fetches-opened-directory-again.md). A directory
+that has gained a file at any depth, and whose record is gone, is fetched again.
 
 ## Test
 
-`tests/scenarios/subscriptions/xfail_include_existing_notices_deleted_link.py` is expected to fail.
+`subscriptions/include_existing_notices_deleted_link`, with a link, an empty directory, a nested file and an intact directory.

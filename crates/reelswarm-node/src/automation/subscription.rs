@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
+use std::fs::{self, Metadata};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{Audience, FileState, MemberId, ProjectId, ShareRange, ShareRanges};
-use reelswarm_store::{LinkPolicy, compute_content_digest};
+use reelswarm_store::{LinkPolicy, compute_content_digest, scan_tree};
 use serde::{Deserialize, Serialize};
 
 use super::index_scan::scan_index;
@@ -520,7 +522,10 @@ async fn is_output_present(environment: &Environment, job: &Job, kind: ShareKind
     if kind == ShareKind::Directory {
         // A `.DS_Store` changes the mtime of the root, but not the files that the record of the output lists.
         let (environment, file_id, path) = (environment.clone(), job.file_id, job.path.clone());
-        let check_record = move || {
+        let check_content = move || {
+            if expected_time.is_none_or(|milliseconds| is_unmodified_tree(&path, milliseconds)) {
+                return Ok(true);
+            }
             let file_key = environment.catalog.unwrap_file_key(file_id)?;
             Ok::<_, NodeError>(
                 file_key
@@ -528,9 +533,7 @@ async fn is_output_present(environment: &Environment, job: &Job, kind: ShareKind
                     .is_some(),
             )
         };
-        return metadata.is_dir()
-            && (expected_time.is_none_or(|milliseconds| has_output_time(&metadata, milliseconds))
-                || run_blocking(check_record).await.unwrap_or(false));
+        return metadata.is_dir() && run_blocking(check_content).await.unwrap_or(false);
     } else if !metadata.is_file() || job.size_bytes != Some(metadata.len()) {
         return false;
     }
@@ -538,6 +541,13 @@ async fn is_output_present(environment: &Environment, job: &Job, kind: ShareKind
     let compute_digest = move || compute_content_digest(&path, LinkPolicy::new(false));
     (expected_time.is_some() && metadata.modified().ok().and_then(decode_output_time) == expected_time)
         || run_blocking(compute_digest).await.is_ok_and(|digest| job.digest == Some(digest))
+}
+
+/// Blocks. Whether the directory `path` has the output time `milliseconds`, and nothing in it has a later mtime.
+fn is_unmodified_tree(path: &Path, milliseconds: u64) -> bool {
+    let is_old = |item: &Metadata| item.mtime() <= (milliseconds / 1000) as i64 || has_output_time(item, milliseconds);
+    fs::metadata(path).is_ok_and(|root| has_output_time(&root, milliseconds))
+        && scan_tree(path, is_old).is_ok_and(|entries| entries.iter().all(|(_, is_old)| *is_old))
 }
 
 fn describe_waiting_files(file_count: usize) -> Option<String> {

@@ -33,8 +33,8 @@ use self::record::{Header, RecordEncoder, RecordReader};
 use self::volume_access::VolumeAccess;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::{create_file, sync_parent_directory};
-use crate::listing::PackedListing;
-use crate::output::{STAGING_PREFIX, StagedOutput, StagingDirectory, resolve_output_path};
+use crate::listing::{EntryKind, PackedListing};
+use crate::output::{STAGING_PREFIX, StagedOutput, StagingDirectory, measure_item, resolve_output_path};
 use crate::pieces::{OutputAllocation, PieceStore};
 use crate::read_back::WriteGuard;
 
@@ -286,7 +286,10 @@ impl OutputStore {
         let mut record = RecordReader::open(&self.get_output_record_path(file_id).ok()?, file_id).ok()??;
         let (listing, header) = (record.read_listing(Some(file_key)).ok()??, record.header);
         let is_unchanged = inspect_content(path, Some(&listing)).ok()?.0.fingerprint == header.publication?.fingerprint;
-        (is_unchanged && header.output_path() == path).then(|| -> StreamReader {
+        // The fingerprint covers only the regular files.
+        let mut other_entries = listing.entries().iter().filter(|entry| !matches!(entry.kind, EntryKind::File { .. }));
+        let is_complete = other_entries.all(|entry| measure_item(path, entry).is_some());
+        (is_unchanged && is_complete && header.output_path() == path).then(|| -> StreamReader {
             Box::new(move |offset, buffer| read_content(header.output_path(), Some(&listing), offset, buffer))
         })
     }
