@@ -10,8 +10,8 @@ use reelswarm_crypto::{DeviceId, FileId};
 use crate::decisions::Validity;
 use crate::version_link::VersionLink;
 use crate::{
-    AuthorError, EntryKind, FileRef, FileState, Log, MemberId, RemovalTarget, Revoke, ShareExtension, VerifiedEntry,
-    Wraps,
+    AuthorError, EntryKind, FileRef, FileState, Log, MemberId, Payload, RemovalTarget, Remove, Revoke, ShareExtension,
+    VerifiedEntry, Wraps,
 };
 
 /// Bounds a chain of adoptions, in which members can construct a cycle.
@@ -112,6 +112,24 @@ impl Log {
         let is_listed = |id| self.files.get_entries(id).iter().any(|entry| entry_ids.contains(&entry.id()));
         let file_ids = entry_ids.contains(&Revoke::DISCARD_MARKER).then(|| self.list_device_files(revoke.device_id));
         file_ids.into_iter().flatten().filter(|&id| is_listed(id) && self.is_discarded(id)).collect()
+    }
+
+    /// Returns the file whose discard `removal` undoes. Such a removal names the discard and the entries of only that file.
+    pub fn find_restored_file(&self, removal: &Remove) -> Option<FileId> {
+        let survivors = || removal.survivors.iter().filter_map(|&entry_id| self.get_entry(entry_id));
+        let share = survivors().find(|entry| entry.kind() == EntryKind::Share)?;
+        let is_discard = |entry: &VerifiedEntry| match entry.decode_payload() {
+            Some(Payload::Revoke(revoke)) => {
+                [Revoke::DISCARD_MARKER, share.id()].iter().all(|entry_id| revoke.entry_ids.contains(entry_id))
+            }
+            _ => false,
+        };
+        let (discards, others): (Vec<_>, Vec<_>) = survivors().partition(|entry| entry.kind() == EntryKind::Revoke);
+        share.file_id().filter(|_| {
+            matches!(removal.target, RemovalTarget::Device(_))
+                && others.iter().all(|entry| entry.file_id() == share.file_id())
+                && discards.into_iter().any(is_discard)
+        })
     }
 
     /// Returns the file that an adoption of `original_id` replaces: the adoption of its nearest adopted ancestor.

@@ -62,9 +62,14 @@ pub(super) fn describe_change(replica: &Replica, change: &LogChange, recorded_at
                     add_record(AuditAction::Admit, None, detail);
                 }
             }
-            Some(Payload::Remove(removal)) if may_remove(log, entry.author()) => {
-                add_record(AuditAction::Remove, None, describe_target(log, removal.target));
-            }
+            Some(Payload::Remove(removal)) if may_remove(log, entry.author()) => match log.find_restored_file(&removal)
+            {
+                Some(file_id) => {
+                    let detail = format!("shared by {}", describe_sharer(log, file_id));
+                    add_record(AuditAction::Restore, Some((file_id, find_file(replica, file_id))), detail);
+                }
+                None => add_record(AuditAction::Remove, None, describe_target(log, removal.target)),
+            },
             Some(Payload::Reject { device_id, .. }) if may_remove(log, entry.author()) => {
                 let detail = describe_target(log, RemovalTarget::Device(device_id));
                 add_record(AuditAction::Reject, None, detail);

@@ -39,6 +39,8 @@ pub enum AuditAction {
     /// Follows the `Share` record of an adoption.
     Adopt,
     Discard,
+    /// Of a discarded file.
+    Restore,
     Fetch,
     Play,
     Recover,
