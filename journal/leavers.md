@@ -79,8 +79,8 @@ The author's tests passed although the following were wrong, because each tried 
 | [`adopt` gave a freelancer earlier files after `project require`](bugs/leavers/adoption-ignores-required-audience.md) | Fixed |
 | [A name selected an older cut, in two ways](bugs/leavers/names-select-older-cut.md) | Fixed |
 | [A project's subscription missed a file and its adoption](bugs/leavers/subscription-misses-adoption.md) | Fixed |
-| `discard` takes a file that a running `adopt` has not begun to seal. The manual had promised a refusal | Open. `discard` calls the file not adopted, and `restore` returns it. A fix has to publish the intention before the download |
-| `audit` shows a `restore` as a removal | Open |
+| [`discard` took a file that a running `adopt` had not begun to seal](bugs/leavers/discard-precedes-first-adoption.md) | Fixed while the adopter answers |
+| [`audit` showed a `restore` as a removal](bugs/leavers/audit-shows-restore-as-removal.md) | Fixed |
 
 These held on real daemons: a new member with the leaver's name; an adoption of an adoption; an adopter that dies while it seals and is then removed; a discard by an admin who is then removed and rejected,
 with a later `restore`; `recover` inside and outside the project; and a rollback of the adopter to `8964bde`, which could neither replace nor reshare the project file, and did not run its project's watch.

@@ -172,6 +172,7 @@ impl Components {
         self.removals.add_handlers(&mut router);
         self.fleet.add_handlers(&mut router);
         self.deliveries.add_handlers(&mut router);
+        self.shares.add_handlers(&mut router);
         tasks.spawn(router.serve_requests(requests.guests));
         self.start_stream_tasks(requests.streams, tasks);
 

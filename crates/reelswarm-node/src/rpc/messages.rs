@@ -119,6 +119,7 @@ define_messages! {
     FindSponsors(request: FindSponsors),
     RequestApproval(request: RequestApproval),
     QueryGatewayAccess(request: QueryGatewayAccess),
+    QueryAdoptions,
 }
 
 impl Record for GuestMessage {
@@ -312,6 +313,16 @@ pub(crate) struct ReportDeliveries(pub Vec<FileId>);
 impl Request for ReportDeliveries {
     type Reply = ();
     const ACCESS: Access = QueryDelivery::ACCESS;
+}
+
+/// Asks which files the receiver's running `adopt` has selected. The log shows an adoption only after its download.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryAdoptions;
+
+impl Request for QueryAdoptions {
+    type Reply = Vec<FileId>;
+    const ACCESS: Access = Access::CurrentDevice("only current devices exchange their adoptions");
+    const TIMEOUT: Option<Duration> = Some(CONGESTED_TIMEOUT);
 }
 
 /// The first message of a stream between current devices, which concerns retracted files.

@@ -19,9 +19,9 @@ pub(crate) use self::enrollment_messages::{
     FindSponsors, QueryGatewayAccess, RequestApproval, SponsorList, Voucher, VoucherTerms,
 };
 pub(crate) use self::messages::{
-    AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryCopies, QueryDelivery, QueryHealth,
-    QueryInventory, QueryPins, QueryReinstatement, QueryWitness, ReportDeliveries, ReportInventory, Request,
-    RetentionRequest, TokenSecret,
+    AnnounceRemoval, FindRedeemer, FindSite, Join, Ping, Present, QueryAdoptions, QueryCopies, QueryDelivery,
+    QueryHealth, QueryInventory, QueryPins, QueryReinstatement, QueryWitness, ReportDeliveries, ReportInventory,
+    Request, RetentionRequest, TokenSecret,
 };
 #[cfg(test)]
 pub(crate) use self::messages::{GuestMessage, GuestReply, Reply};

@@ -19,6 +19,7 @@ use crate::catalog::{
     select_candidate,
 };
 use crate::error::{ErrorKind, NodeError};
+use crate::replica::Freshness;
 use crate::sharing::ShareState;
 use crate::text::abbreviate_id;
 use crate::wall_clock::get_unix_seconds;
@@ -85,9 +86,10 @@ async fn run_adoption(services: &Services, request: &AdoptFiles) -> Result<Leave
     let mut warnings = explain_refusals(services, selector, &file_ids, plan.refusals)?;
     let adopted_count = plan.adopted_ids.len();
     warnings.extend((adopted_count > 0).then(|| format!("files that are already adopted: {adopted_count}")));
-    if selector.is_dry_run {
+    let Some(guard) = guard else {
         return Ok(describe_files(services, member_id, &plan.stacks.concat(), warnings).await);
-    }
+    };
+    guard.reserve_originals(plan.stacks.concat());
 
     let (mut adoption_ids, mut failed_file_count) = (Vec::new(), 0);
     for stack in &plan.stacks {
@@ -145,7 +147,7 @@ async fn run_adoption(services: &Services, request: &AdoptFiles) -> Result<Leave
     Ok(result)
 }
 
-pub async fn discard_files(services: &Services, request: DiscardFiles) -> Result<Change<LeaverFiles>, NodeError> {
+pub async fn discard_files(services: &RequestContext, request: DiscardFiles) -> Result<Change<LeaverFiles>, NodeError> {
     let (selector, root_key_path) = (&request.selector, request.root_key_path.as_deref());
     let (member_id, selected_ids) = select_files(services, selector).await?;
     // The page asks for the root key only after the preview.
@@ -171,6 +173,8 @@ pub async fn discard_files(services: &Services, request: DiscardFiles) -> Result
     let warnings = explain_refusals(services, selector, &file_ids, refusals.clone())?;
     file_ids.retain(|file_id| !refusals.contains_key(file_id));
     if !selector.is_dry_run {
+        let is_offline = services.freshness == Freshness::Local;
+        services.shares.check_not_reserved(&file_ids.iter().copied().collect(), is_offline).await?;
         services.removals.discard_files(member_id, file_ids.clone(), root_key_path).await?;
     }
     let mut result = describe_files(services, member_id, &file_ids, warnings).await;
