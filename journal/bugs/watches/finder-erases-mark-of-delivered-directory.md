@@ -28,18 +28,27 @@ They were compared by reasoning only.
 ## Fix
 
 The job syncs `.reelswarm-output-NAME` before it publishes a directory. A watch looks for the markers of the item, of its ancestors and of the directories
-inside it. The mtime of the marker is the time that a `touch` has to exceed. The name is literal, so the volume's own rules for case apply. With a folded
+inside it. The name is literal, so the volume's own rules for case apply. With a folded
 name, creating `PACKAGE` as a parent would have deleted the marker of `package`.
 
-A rename leaves the marker behind, so a watch also holds a directory that has the paths, sizes and mtimes of a held output.
+A tester then broke that fix in five ways:
+
+| Leak | Cause | Fix |
+|---|---|---|
+| A new version with the same sizes and with mtimes in the future, in place of a held one | `touch` only had to exceed the time of the marker | The record keeps that time, and a later marker is a new delivery |
+| A delivery in place of the watched directory | The marker beside that was not read | Its files are held like those of another volume. Holding everything below such a marker would hold each later export too |
+| A held directory that is renamed and then gains or loses a file, is moved into a new one, or is copied in a tree | A rename leaves the marker behind, and the first fix compared only whole directories | The record keeps hashes of the last name, size and mtime of 64 files, and any item with one of them is held. All hashes of 100,000 frames would be 2 MB for each item |
 
 ## Test
 
-`trees/watch_holds_delivered_directory_after_finder_visit`. The fault test allowed no other file beside the outputs. It now requires a marker for each
+`trees/watch_holds_delivered_directory_after_finder_visit` and `trees/watch_holds_directory_delivered_in_place_of_another`. The fault test allowed no other file beside the outputs. It now requires a marker for each
 delivered directory, and allows none for a path that no subscription has requested.
 
 ## Cost and what remains
 
 - One hidden file for each delivered directory, which stays after the user has deleted that. An export that later takes the name is held until `touch`.
-- A directory is not recognized if it both gets a new entry and is renamed, moved or copied before the watch has held it.
+- A directory is not recognized if it both gets a new entry and is renamed, moved or copied before the watch has held it as an output. That includes one
+  that is older than the watch.
+- A few files that are taken out of a large held directory can miss the sample, and a copy that drops the mtimes always does.
+- A directory that was held for another reason needs a second `touch`.
 - The directories that earlier releases have delivered have only their mtime.

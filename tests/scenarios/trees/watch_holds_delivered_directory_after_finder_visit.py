@@ -6,7 +6,7 @@ Steps: cy subscribes to a project with paths, into two directories. The outsider
 recursively.
 1. While ben is off, a package and a frame sequence arrive, and each of their directories gets a `.DS_Store`.
 2. ana shares a file below the name of the package.
-3. ben starts. Then he renames the held sequences.
+3. ben starts. He deletes a frame of each sequence and renames it, and copies a held file into a new directory.
 4. ben runs `touch` on a held file.
 5. The delivered packages are deleted, and ana shares two files below that name.
 
@@ -63,8 +63,15 @@ def run_scenario(world):
     paths = ["flat/package", "flat/sh010", "tree/package/script.txt", "tree/package/notes/day1.txt", "tree/sh010"]
     check_held("the directories are held", paths)
     for directory in directories:
+        os.remove(directory + "/sh010/plate.0003.ari")
         os.rename(directory + "/sh010", directory + "/sh020")
     check_held("a renamed one is held", ["flat/sh020", "tree/sh020"])
+    for directory in directories:
+        # The copy enters the watched directory only once it has its mtime.
+        os.mkdir(archive := world.dir + "/archive")
+        shutil.copy2(directory + "/package/notes/day1.txt", archive)
+        os.rename(archive, directory + "/archive")
+    check_held("a copy of one of their files is held", ["flat/archive", "tree/archive/day1.txt"])
 
     for directory in directories:
         os.utime(directory + "/package/script.txt")

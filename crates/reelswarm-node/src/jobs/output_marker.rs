@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use reelswarm_store::sync_parent_directory;
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 
 use crate::data_directory::describe_io_error;
 use crate::error::NodeError;
@@ -32,18 +31,13 @@ fn derive_marker_path(directory: &Path) -> PathBuf {
 
 /// Blocks. Must precede the publication of `directory`, so that no crash leaves that without its marker.
 pub(super) fn create_output_marker(directory: &Path) -> Result<(), NodeError> {
+    // A watch tells a new delivery from the earlier one of that name by the time of the marker.
+    delete_stale_marker(directory);
     let path = derive_marker_path(directory);
     match File::create_new(&path) {
-        Ok(_) => {}
-        // The marker of a deleted output can belong to another user, and then keeps its time.
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-            let times = Timestamps { last_access: now, last_modification: now };
-            let _ = rustix::fs::utimensat(CWD, &path, &times, AtFlags::SYMLINK_NOFOLLOW);
-        }
-        Err(error) => return Err(describe_io_error("create", &path)(error)),
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(describe_io_error("create", &path)(error)),
+        _ => sync_parent_directory(&path).map_err(describe_io_error("sync", &path)),
     }
-    sync_parent_directory(&path).map_err(describe_io_error("sync", &path))
 }
 
 /// Blocks. Deletes the marker if `directory` no longer exists, and the volume permits that.

@@ -37,8 +37,12 @@ impl Watcher<'_> {
     ) -> Result<(), NodeError> {
         let outage_count = self.context.get_outage_count();
         let is_continuous = self.outage_count == Some(outage_count) && directory == self.state.directory;
-        let (directory_match, mut items) =
+        let (mut directory_match, mut items) =
             (directory.compare_with(&self.state.directory, self.state.listed_at), Vec::new());
+        // A delivered directory appears with all of its files, so only the later ones are exports.
+        if directory_match != DirectoryMatch::Same && self.is_in_delivered_directory().await? {
+            directory_match = DirectoryMatch::Different;
+        }
         if !self.state.unknown_shares.is_empty()
             || matches!(directory_match, DirectoryMatch::Different | DirectoryMatch::Unknown)
         {
@@ -150,14 +154,10 @@ impl Watcher<'_> {
         if let Some(status) = self.compare_with_record(path, fingerprint).await? {
             return Ok(Some(status));
         }
-        // A new output of the same size also advances the mtime, but only `touch` makes it later than that of each output.
-        let output_time = self.find_latest_output_time(path).await?;
-        if output_time.is_some_and(|time| !is_released || time >= fingerprint.modified_at) {
+        if self.is_held_as_output(path, is_released.then_some(fingerprint.modified_at)).await? {
             return Ok(Some(ItemStatus::Held(HoldReason::SubscriptionOutput)));
         } else if is_released {
             return Ok(None);
-        } else if self.is_renamed_output(path, fingerprint).await {
-            return Ok(Some(ItemStatus::Held(HoldReason::SubscriptionOutput)));
         }
         match self.check_rollback(path, fingerprint).await? {
             Some(reason) => Ok(Some(ItemStatus::Held(reason))),
@@ -206,7 +206,7 @@ impl Watcher<'_> {
                 }
             }
             Some(ItemRecord { fingerprint: None, status, .. }) => Ok(Some(status)),
-            Some(ItemRecord { fingerprint: Some(recorded), status, was_absent })
+            Some(ItemRecord { fingerprint: Some(recorded), status, was_absent, .. })
                 if recorded.layout == fingerprint.layout =>
             {
                 let has_same_time = fingerprint.may_be_copy_of(&recorded);

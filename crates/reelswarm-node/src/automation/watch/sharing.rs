@@ -55,10 +55,14 @@ impl Watcher<'_> {
         check_inner_volumes(path, mount_points).await?;
         if !observation.is_new_export {
             let status = self.classify_change(path, &fingerprint).await?;
+            let output = match status {
+                Some(ItemStatus::Held(HoldReason::SubscriptionOutput)) => Some(self.collect_evidence(path).await?),
+                _ => None,
+            };
             if self.rule.inspect_item(path).await? != fingerprint {
                 return Ok(None);
             } else if let Some(status) = status {
-                self.set_record(path, ItemRecord::new(Some(fingerprint), status));
+                self.set_record(path, ItemRecord { output, ..ItemRecord::new(Some(fingerprint), status) });
                 return Ok(None);
             }
             observation.is_new_export = true;

@@ -81,6 +81,18 @@ pub(super) struct ItemRecord {
     pub status: ItemStatus,
     /// The item has left the directory since it last had `fingerprint`.
     pub was_absent: bool,
+    /// Set from the time that the item is held as an output until it is shared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output: Option<Box<OutputEvidence>>,
+}
+
+/// What a watch has seen of a subscription's output.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct OutputEvidence {
+    /// The latest time of the markers that apply to the item.
+    pub delivered_at: Option<SystemTime>,
+    /// Of some of its files. Each covers the last name, the size and the mtime, which a move or a copy keeps.
+    pub file_hashes: Vec<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -153,7 +165,7 @@ pub(super) struct UnknownShares {
 
 impl ItemRecord {
     pub fn new(fingerprint: Option<Fingerprint>, status: ItemStatus) -> Self {
-        Self { fingerprint, status, was_absent: false }
+        Self { fingerprint, status, was_absent: false, output: None }
     }
 
     pub fn get_share(&self) -> Option<&ItemShare> {
@@ -369,7 +381,10 @@ impl WatchState {
         }
     }
 
-    pub(super) fn replace_record(&mut self, key: String, record: ItemRecord) {
+    pub(super) fn replace_record(&mut self, key: String, mut record: ItemRecord) {
+        if record.output.is_none() && record.get_share().is_none() {
+            record.output = self.items.get(&key).and_then(|earlier| earlier.output.clone());
+        }
         if let Some(earlier) = self.items.get(&key).and_then(ItemRecord::get_version)
             && record.get_version().is_none_or(|later| later.file_id != earlier.file_id)
         {
