@@ -106,7 +106,7 @@ or a mapping of a retracted file. The ffmpeg scenario needs 30 CPU seconds, and 
 ## What remains
 
 - macOS has never run. macFUSE accepts no invalidations, so there the mount uses direct I/O, and its entries expire after a second. There is no NFS backend for macOS before 27.
-- The cache gives way only by the free space that it sees. The ledger can refuse a fetch that would fit without it: `xfail_cache_gives_way_to_a_fetch`.
+- The cache gives way only by the free space that it sees. The ledger can refuse a fetch that would fit without it: `xfail_cache_gives_way_to_a_fetch`. A fix needs a request from the daemon to each mount, and a ledger that waits for its answer.
 - The daemon sends whole pieces, so a read still fails if one piece takes 30 s.
 - A file that is still being sealed is not shown, because its share can fail.
 - A walk of the whole mount downloads the listing of every shared directory.

@@ -48,7 +48,7 @@ delivered directory, and allows none for a path that no subscription has request
 
 - One hidden file for each delivered directory, which stays after the user has deleted that. An export that later takes the name is held until `touch`.
 - A directory is not recognized if it both gets a new entry and is renamed, moved or copied before the watch has held it as an output. That includes one
-  that is older than the watch.
+  that is older than the watch. `trees/xfail_watch_holds_directory_renamed_before_its_hold` shows it. An extended attribute in addition would cover most volumes.
 - A few files that are taken out of a large held directory can miss the sample, and a copy that drops the mtimes always does.
 - A directory that was held for another reason needs a second `touch`.
 - The directories that earlier releases have delivered have only their mtime.
