@@ -159,9 +159,12 @@ class Node:
         if is_started and process.returncode:
             self._history.record_event("crash", self.index, message=f"exit status {process.returncode} after SIGTERM")
 
+    def read_log(self) -> str:
+        return self._cluster.get_log_path(self.host).read_text(errors="replace")
+
     def restart_if_exited(self) -> None:
         if (exit_status := self._cluster.processes[self.index].poll()) is not None:
-            log_tail = self._cluster.get_log_path(self.host).read_text(errors="replace")[-MAX_STDERR_CHARACTERS:]
+            log_tail = self.read_log()[-MAX_STDERR_CHARACTERS:]
             self._history.record_event("crash", self.index, message=f"exit status {exit_status}: {log_tail}")
             self.start_daemon()
 

@@ -31,13 +31,15 @@ class Case(NamedTuple):
     name: str
     fault_name: str
     expected_states: tuple[str, ...]
+    # The share resumes only if the daemon has recorded the sync of its source, which it does in the background.
+    awaits_sync: bool = False
 
 
 CASES = [
     Case("crash", "kill", ("saved",)),
-    Case("power_loss", "power_loss", ("saved",)),
+    Case("power_loss", "power_loss", ("saved",), awaits_sync=True),
     Case("changed_source", "kill", ("failed",)),
-    Case("volume_outage", "source_outage", ("saved",)),
+    Case("volume_outage", "source_outage", ("saved",), awaits_sync=True),
     # The power loss may drop the source's data, unless the daemon has synced it.
     Case("unsynced_source", "power_loss", ("saved", "failed")),
 ]
@@ -71,8 +73,11 @@ class SealDriver(RoundDriver):
                 fetch_files = workload.outputs.fetch_files
                 fetches = [pool.submit(fetch_files, node, [file.file_id], VERIFY_TIMEOUT_S) for node in fetchers]
                 poll_until(lambda: _has_pieces(fetchers[0], file), time.monotonic() + VERIFY_TIMEOUT_S, 0.05)
+                if case.awaits_sync:
+                    poll_until(lambda: _has_synced_source(sharer, file), time.monotonic() + VERIFY_TIMEOUT_S, 0.05)
             start = group.history.get_time()
             is_sealing = hash_copy(sharer, file.file_id, file.size_bytes) is None
+            lacks_sync = case.awaits_sync and not _has_synced_source(sharer, file)
             if is_sealing:
                 self._interrupt_seal(case, sharer, file, rng)
             else:
@@ -85,6 +90,7 @@ class SealDriver(RoundDriver):
 
             poll_until(is_settled, time.monotonic() + VERIFY_TIMEOUT_S, 0.5)
         details = {"case": case.name, "is_sealing": is_sealing, "state": file.state, "exit_codes": exit_codes}
+        details |= {"awaits_sync": case.awaits_sync, "lacks_sync": lacks_sync}
         expected_states = case.expected_states if is_sealing else ("saved",)
         group.history.record_event("interrupted_seal", sharer.index, start, expected_states=expected_states, **details)
         self._recovery.measure_convergence("heal")
@@ -116,6 +122,10 @@ class SealDriver(RoundDriver):
 def _has_pieces(node: Node, file: SharedFile) -> bool:
     transfers = node.run_command("transfers").reply.get("transfers", [])
     return any(transfer["file_id"] == file.file_id and transfer["completed_bytes"] for transfer in transfers)
+
+
+def _has_synced_source(node: Node, file: SharedFile) -> bool:
+    return f"synced the source of a share file_id={file.file_id}" in node.read_log()
 
 
 @contextmanager

@@ -167,3 +167,9 @@ The check was wrong. At `d7e7a08e`, a restore destroys a pin at 32.9 s. Machine 
 
 Such a power loss was excused if the first loss still counted, or if it had been forgotten, which happens after 15 s, at 47.9 s. But losses were forgotten only when some replica changed, and none did in those 0.9 s. The start then found no forgotten loss to count again,
 and the check that followed forgot it. The start now forgets first. With that line alone, the seed passes at `d7e7a08e`. In exchange, the excuse is narrower: it no longer covers a pin for which a receipt was sent. A unit test has both cases.
+
+## The fault test's power loss during sealing
+
+In the scenario `seals`, seed 4001 once expected `saved` after a power loss and got `failed`. The throttled daemon had had about 10 ms of CPU, and its background thread had not yet recorded the sync of the source, so that result is the documented one.
+The test assumed an order that nothing gives, in `volume_outage` too. Both cases now throttle the daemon until it logs the sync, and still accept only `saved`. A daemon that never syncs fails the round, and one that syncs only after sealing fails the run.
+The earlier moment is still covered by `unsynced_source`, which accepts both results.

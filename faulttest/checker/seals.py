@@ -12,6 +12,8 @@ def check_resumed_shares(model: Model) -> Iterator[Violation]:
         state, exit_codes = event.details["state"], set(event.details["exit_codes"])
         if state not in event.details["expected_states"]:
             yield Violation(event, f"the share has the wrong state: {event.details}")
+        elif event.details["lacks_sync"]:
+            yield Violation(event, f"the daemon did not sync the source: {event.details}")
         elif exit_codes != {0 if state == "saved" else ExitCode.UNKNOWN_FILE}:
             yield Violation(event, f"the fetches contradict the state of the share: {event.details}")
 
@@ -20,6 +22,11 @@ def check_seal_coverage(model: Model) -> Iterator[Violation]:
     start = model.events["start"][0]
     if start.details["scenario"] == "seals" and not any(key.endswith("/saved") for key in count_outcomes(model)):
         yield Violation(start, "no share was saved after an interruption of its sealing")
+    # A daemon that syncs only after sealing would pass every round without an interruption.
+    cases = {event.details["case"] for event in model.events["interrupted_seal"] if event.details["awaits_sync"]}
+    for case in sorted(cases):
+        if not any(key.startswith(f"{case}/") for key in count_outcomes(model)):
+            yield Violation(start, f"each sealing of the case {case} ended before the sync of its source")
 
 
 def count_outcomes(model: Model) -> Counter[str]:

@@ -45,7 +45,10 @@ impl SourceKeeper {
         self.sync_result = Some(receiver);
         std::thread::spawn(move || {
             match source.sync_content().map_err(NodeError::from).and_then(|()| journal.record_intent(&intent)) {
-                Ok(()) => _ = sender.send(()),
+                Ok(()) => {
+                    tracing::info!(%file_id, "synced the source of a share");
+                    _ = sender.send(());
+                }
                 Err(error) => tracing::warn!(%file_id, %error, "the share cannot resume after a power loss"),
             }
         });
