@@ -166,7 +166,7 @@ impl FileRecord {
         let (state, base_state) = (log.get_file_state(file_id), base_log.get_file_state(file_id));
         check_discarded_state(file_id, status, state, base_state)?;
         require!(
-            state == base_state || !state.is_retracted() || !has_current_device(log, self),
+            state == base_state || !has_current_device(log, self),
             "P2: {file_id} is discarded, but its sharer has a current device"
         );
         if status != DiscardStatus::Absent {
