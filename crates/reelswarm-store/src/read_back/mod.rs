@@ -12,6 +12,7 @@ mod guard;
 mod progress;
 mod queue;
 mod reader;
+mod seek_cost;
 
 use std::io;
 use std::ops::Range;
@@ -28,12 +29,13 @@ pub use self::progress::{ProgressTable, ReadBackProgress};
 use self::queue::{BatchLimits, MAX_BATCH_BYTES, ReadQueue};
 pub(crate) use self::reader::Location;
 use self::reader::StreamReader;
+use self::seek_cost::{ReadLength, SeekCost};
 use crate::error::Result;
 use crate::ranges::RangeSet;
 
 /// On ext4, each write of the file waits for its pending direct reads, so these are short.
 const TRAILING_LIMITS: BatchLimits = BatchLimits { min_count: 1, max_count: 8 };
-/// A busy drive gets no shorter read, whose seek would cost more than the same bytes do in the final pass.
+/// A busy drive gets a shorter read only if none of this length is due, and [`SeekCost`] allows it.
 const BUSY_LIMITS: BatchLimits = BatchLimits { min_count: 4, ..TRAILING_LIMITS };
 /// After a longer read, the writes that have waited for it go first, and only one thread reads behind them.
 const SLOW_READ_TIME: Duration = Duration::from_millis(8);
@@ -76,12 +78,31 @@ struct State {
     started_ranges: RangeSet,
     verified_ranges: RangeSet,
     is_final: bool,
+    seek_cost: SeekCost,
+}
+
+impl State {
+    /// Returns the chunks of the next read, and its length if the drive is busy.
+    fn take_batch(&mut self, is_busy: bool) -> Option<(Vec<Range<u64>>, Option<ReadLength>)> {
+        let (chunks, length) = if self.is_final {
+            (self.queue.take_batch(BatchLimits::NONE)?, None)
+        } else if !is_busy {
+            (self.queue.take_batch(TRAILING_LIMITS)?, None)
+        } else if let Some(chunks) = self.queue.take_batch(BUSY_LIMITS) {
+            (chunks, Some(ReadLength::Long))
+        } else {
+            self.seek_cost.allows_short_read().then_some(())?;
+            (self.queue.take_batch(TRAILING_LIMITS)?, Some(ReadLength::Short))
+        };
+        self.started_ranges.insert(join_chunks(&chunks));
+        Some((chunks, length))
+    }
 }
 
 impl ReadBack {
     pub fn new(size_bytes: u64, guard: WriteGuard) -> Self {
-        let (started_ranges, verified_ranges, is_final) = Default::default();
-        let state = State { queue: ReadQueue::new(size_bytes), started_ranges, verified_ranges, is_final };
+        let (started_ranges, verified_ranges, is_final, seek_cost) = Default::default();
+        let state = State { queue: ReadQueue::new(size_bytes), started_ranges, verified_ranges, is_final, seek_cost };
         Self { size_bytes, guard, drive_load: Arc::default(), state: Mutex::new(state), pass_lock: Mutex::new(()) }
     }
 
@@ -196,13 +217,8 @@ impl ReadBack {
             if result.lock().is_err() || !self.has_due_chunks() || !should_continue(self.count_verified_bytes()) {
                 return None;
             }
-            let mut state = self.state.lock();
-            let limits = match self.drive_load.has_slow_sync(Instant::now()) {
-                _ if state.is_final => BatchLimits::NONE,
-                true => BUSY_LIMITS,
-                false => TRAILING_LIMITS,
-            };
-            state.queue.take_batch(limits).inspect(|chunks| state.started_ranges.insert(join_chunks(chunks)))
+            let is_busy = self.drive_load.has_slow_sync(Instant::now());
+            self.state.lock().take_batch(is_busy)
         };
         let (is_final, due_count) = {
             let mut state = self.state.lock();
@@ -211,13 +227,17 @@ impl ReadBack {
         let read_batches = |is_helper: bool| {
             let max_bytes = self.size_bytes.min(MAX_BATCH_BYTES.max(MAX_PIECE_BYTES as u64));
             let mut reader = StreamReader::new(location, &self.guard, max_bytes as usize);
-            while let Some(chunks) = take_batch() {
+            while let Some((chunks, length)) = take_batch() {
                 let start_time = Instant::now();
                 match (self.read_batch(&mut reader, &chunks, &check_chunk), &mut *result.lock()) {
                     (Ok(true), _) | (_, Err(_)) => {}
                     (failure, result) => *result = failure,
                 }
                 self.drive_load.record_read(Instant::now());
+                if let Some(length) = length {
+                    let Range { start, end } = join_chunks(&chunks);
+                    self.state.lock().seek_cost.record_read(length, end - start, start_time.elapsed());
+                }
                 match start_time.elapsed() {
                     read_time if is_final || read_time < SLOW_READ_TIME => {}
                     _ if is_helper => return,
