@@ -67,7 +67,7 @@ The final pass has no writers, and uses `pread`.
 
 **Yielding.** The first version paused while a sync had run for over 0.5 s. On separate machines, a disk that was slower than its link then read
 nothing until its last write, which doubled its time. If reads and writes share one rate, the order does not change the total, so the pause gained nothing there either.
-Only seeks are a real loss. A busy drive now gets runs of at least 2 MiB, and no shorter ones. No rotating disk was measured.
+Only seeks are a real loss. A busy drive therefore gets long runs first, and [short ones only while they are cheap](slow-drives.md#scattered-pieces). No rotating disk was measured.
 
 ## Result
 

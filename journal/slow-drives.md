@@ -42,6 +42,27 @@ The median is still above the 1.52 from before shares could resume.
 
 Disks that keep up gain nothing. With four fetchers at 1 Gbit/s, 1,250 MB and no pacing, the last had 1.014 and 1.021 before and 1.016 and 1.012 after at 500 MB/s, and 1.118 and 1.106 against 1.094 and 1.103 at 250 MB/s.
 
+## Scattered pieces
+
+With those changes, the slow disks of the 500 machines had their last piece at 1.00 of the bound, and their outputs 49 s later, at 1.17. That is a sixth of 2.4 GB, of which the lag and one sync explain half.
+
+One host reproduced it: one of seven fetchers had a disk of 16 MiB/s in each direction, with links of 200 Mbit/s and 1,200 MB. A trace of each read showed that the reads began on time, and that the pauses for writes
+took only 6%, which the throttle refunded. But the reader was idle for up to a third of the time, while the due pieces grew from 60 to over 400. A slow member takes the newest pieces as well as the oldest, and falls behind, so its
+newest ones have gaps. **A busy drive got no read of fewer than four adjacent pieces.** A drive that reads no faster than it writes never makes up for idle time.
+
+That rule protects a rotating disk, so it is now measured. Long runs go first. If none is due, short ones are read while all reads together take at most 1.125 times as long for each byte as the long ones.
+
+| The slow fetcher's output over its bound of 72 s; one run each, on a shared host | Long runs only | Any run | **Measured** |
+|---|---|---|---|
+| Separate limits of 16 MiB/s, seven fetchers | 1.20 | 1.12 | **1.13** |
+| The same with at most 24 reads a second, five fetchers | 1.17 | 1.16 | 1.15 |
+| One budget of 32 MiB/s and seeks of 30 ms, in a FUSE file below the loop device; four fetchers | 1.54 | 1.58 | 1.54 |
+
+In the first row, the reads now follow the writes at a constant distance, and what remains is the lag. In the second, a piece in a short read cost 2.4 times as much, and those reads added 9% to the time.
+In the third, a long run was always due, so no variant made a short read: a drive with one budget is not idle. So only a unit test has shown the limit refusing short reads. No run on separate machines has this change.
+
+My first guesses, a late start and too much yielding, were wrong.
+
 ## Rejected
 
 | Option | Why not |

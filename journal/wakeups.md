@@ -71,6 +71,21 @@ The first run without batches and the second with them had about 40 s of CPU ste
 
 The batches save 16% at the rate of the main job, and nothing without a rate limit, where the earlier batches of 1 ms already applied. I had feared for `switches`, but it was faster in all six pairs. Why was not traced.
 
+## The start of a fast transfer
+
+A profile in steps of 0.1 s showed a transfer on four cores using only two of them for its first 0.4 s. A window starts at six pieces and follows a rate that is averaged over a second. From the first tick, both engines slept for 1 to 2 ms
+after each batch, and so small a window does not cover that. The batches now begin after four ticks, and the cores are busy from the first 20 ms.
+
+| 419 MB one to one on tmpfs, 6 cores of a shared host, seven runs in random order | Fastest, s | Median, s |
+|---|---|---|
+| `1b2c978e` | 0.64 | 0.72 |
+| With the longer batches | 0.65 | 0.68 |
+| And an initial window of 24 pieces | 0.70 | 0.78 |
+| **And no batch in the first four ticks** | 0.56 | **0.59** |
+
+The slowest runs took 1.1 to 1.8 s in every row. A sweep of 2 GB on that host could not tell other variants apart: no batches at all, no pacing of the sealing, two sealing threads, two writers, an earlier second store worker, and smaller commits.
+With six cores, the transfer uses 4.4. The likely limit is the hand-over of each file's write lock between sleeping threads, since a write to tmpfs takes 0.6 s/GB. One thread that does all writes of a file was not built.
+
 ## Not built
 
 | Option | Why not |
@@ -78,6 +93,8 @@ The batches save 16% at the rate of the main job, and nothing without a rate lim
 | Pieces of 1 MiB | No entry, copy or message records the piece size, so `8964bde` accepts no other. Release levels cannot exclude a device that joins with it later, or rolls back. 60 GB has 512 KiB already |
 | The sharer's copy after the upload | It saves 0.6 of 4.9 s/GB one to one. But a fetch ends only with the `Share`, which would then precede the only durable copy, and the user may change the source from then on |
 | `vmsplice` into the socket | It saves the zeroing and the copy. Between two daemons of one host, a page stays in the receiver's queue after its acknowledgement, so the sender cannot tell when to reuse it |
+
+`aws-lc` has no AES-GCM for VAES without AVX-512, which `ring` has. A second cryptographic library for those processors was not tried, since `ring` cannot encrypt out of place.
 
 ## What stands in the way
 
