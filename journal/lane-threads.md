@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The previous round](piece-path.md) left a crowd member at 3.4 CPU s/GB, against a target of 2.0. [Resumable sealing](resumed-shares.md) then made a crowd on disks of 100 MB/s slower, for an unknown reason.
+[Earlier work](piece-path.md) left a crowd member at 3.4 CPU s/GB, against a target of 2.0. [Resumable sealing](resumed-shares.md) then made a crowd on disks of 100 MB/s slower, for an unknown reason.
 **That reason is found. The targets for processor time, against libtorrent and rclone, for 10 Gbit/s and for frames are still missed.**
 
 `6acb3378` has the small changes and both changes for slow disks, but neither design for the lanes. That exact combination was not timed.

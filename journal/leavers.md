@@ -70,7 +70,7 @@ The author of the feature wrote all of these checks.
 
 ## A second check
 
-A tester who wrote none of this took the promises from M14, M19 to M22, [the manual](../docs/leavers.md) and the guide, and followed the procedures for a leaver and a wrap.
+An independent test took the promises from M14, M19 to M22, [the manual](../docs/leavers.md) and the guide, and followed the procedures for a leaver and a wrap.
 The author's tests passed although the following were wrong, because each tried one feature with a complete adoption.
 
 | Finding | State |

@@ -80,7 +80,7 @@ Seed 1 ran before the two later steps of the first table. The author of the moun
 
 ## An independent test
 
-A tester who wrote none of the mount found no wrong byte, and these bugs. Each script in `tests/scenarios/mount` failed before its fix.
+An independent test found no wrong byte, and these bugs. Each script in `tests/scenarios/mount` failed before its fix.
 
 | Bug | Cause | Fix | Script |
 |---|---|---|---|

@@ -45,7 +45,7 @@ The stricter check of a discarded file's receipts has had no planted bug.
 - Seed 297 indexed past the end of a list, because an admission completed after the faults had ended.
 - Seed 980 required `ready` of a founder that crashed during its first admission, so that its only peer never ran.
   `isolated` is the specified state there, and the check now requires exactly that.
-  A second reader found it as strict: it applies only if the founder is the sole running device, and accepts one state.
+  A second reading found it as strict: it applies only if the founder is the sole running device, and accepts one state.
 - With a fault phase of 120 simulated seconds a seed cost 0.57 CPU seconds, with a flat profile led by curve arithmetic.
   The phase was cut to 60 s, after 440 seeds without a violation. That weakened the test, so it is 120 s again; the
   figures of 0.18 CPU seconds a seed are for 60 s.

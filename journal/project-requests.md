@@ -8,7 +8,7 @@ A hire needs a project's earlier files, and a wrap needs them gone. Only a share
 
 | Question | Option | Verdict |
 |---|---|---|
-| Who signs | Each sharer's daemon, by itself, on an admin's entry | It gives an admin every earlier key, which the brief forbids |
+| Who signs | Each sharer's daemon, by itself, on an admin's entry | It gives an admin every earlier key, which the requirements forbid |
 | | **The sharer, after a review** | Chosen |
 | When a request ends | An entry for each acceptance | It can be true while a file from across a partition is still listed, and it is missing after a plain `reshare` |
 | | **When the log shows no file that it concerns** | Chosen. `project status` is the same pure function on every device, and needs no sharer online |

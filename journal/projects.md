@@ -69,7 +69,7 @@ The catalog is the only module that opens a name. The paths on which one could h
 
 ## A second check
 
-A tester who wrote none of this listed the promises M19 to M22 and those of the guide, and wrote `tests/histories/projects.py`. It runs 10 debug daemons, two of them `8964bde`,
+An independent test listed the promises M19 to M22 and those of the guide, and wrote `tests/histories/projects.py`. It runs 10 debug daemons, two of them `8964bde`,
 with three overlapping projects. Its clients share files, directories and versions, export to a watch, subscribe, send, play, reshare, retract and recover.
 It searches each data directory, log and reply for the markers of names, tags and content.
 

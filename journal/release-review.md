@@ -19,7 +19,7 @@ The review was by reading only. It built nothing and reproduced no finding; the 
 
 Not read: the command line crate, the web page's scripts, the MHL writer, the benchmarks, the crowd and large-group
 simulators, and most new tests. The clock behind `Instant` and the socket options of `socket2` were checked against
-documentation or source. Other statements about libraries and system calls rest on the reviewer's knowledge of them.
+documentation or source. Other statements about libraries and system calls were not checked against their documentation.
 
 ## Findings
 

@@ -57,7 +57,7 @@ Those three changes were measured only together.
 - That the window starved the crowd on disks of 100 MB/s. Hashing ahead removes that limit, and gained 0.05 at the median and nothing for the last. The source of that run
   is as slow as the store, so sealing never has a lead, and the delay of each commit behind a checkpoint of 64 MiB is probably exposed. That would explain 0.9 s at the median, but not 4.8 s for the last fetcher.
 
-## Checked by a second reader
+## Checked by a second reading
 
 These ran on real daemons, with a kill or a stop during sealing. None gave a wrong byte, a key to an outsider or a share that hung.
 

@@ -1,6 +1,6 @@
 # A second reading of the tests that the fixes changed
 
-A reviewer who wrote none of the fixes compared each change with `62e5c46`.
+An independent review compared each change with `62e5c46`.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -17,7 +17,7 @@ A reviewer who wrote none of the fixes compared each change with `62e5c46`.
 
 ## Checkers and oracles
 
-A reader who wrote none of these changes compared the fault test's checker and the simulators with `62e5c46`.
+An independent review compared the fault test's checker and the simulators with `62e5c46`.
 
 | Check | Verdict |
 |---|---|
@@ -29,7 +29,7 @@ A reader who wrote none of these changes compared the fault test's checker and t
 
 ## A third reading
 
-Another reader, who wrote none of the fixes, restored the checks that had been judged weaker. The product passes all of them.
+Another review, independent of the fixes, restored the checks that had been judged weaker. The product passes all of them.
 
 | Check | Now |
 |---|---|
@@ -63,7 +63,7 @@ a lost descendant it also accepts a fork, and should compute the expected parent
 
 ## A fourth reading
 
-Three testers who wrote none of these changes read them.
+Three independent reviews read these changes.
 
 | Check | Verdict |
 |---|---|
@@ -71,13 +71,13 @@ Three testers who wrote none of these changes read them.
 | The tests of an undetected rollback, which now delete or rewrite `commit-count` | As strict. The two tests of tokens also run with copied files again |
 | The revived watch | It has a case without both markers, which fails in a build that detects no restore |
 | The changed scripts of keys and of the admin's grace period, and the nested history's test | As strict. The deleted script of the returning witness is covered by the reopened one |
-| The test of a subscription's claimed path | **Weaker** than the finder's script, whose set-up raced: it resumes the job by hand, not by an undo. The tester saw the automatic delivery work |
+| The test of a subscription's claimed path | **Weaker** than the finder's script, whose set-up raced: it resumes the job by hand, not by an undo. An independent test saw the automatic delivery work |
 
 Two assertions changed with the text of an error, from "no other device answers" to "too few devices answer".
 
 ## The changes since `8964bde`
 
-A tester who wrote none of them read each change of an existing assertion, oracle or bound, up to `446778f`. The fault test's checker is unchanged.
+An independent review read each change of an existing assertion, oracle or bound, up to `446778f`. The fault test's checker is unchanged.
 
 | Check | Change | Verdict |
 |---|---|---|
@@ -100,18 +100,18 @@ A tester who wrote none of them read each change of an existing assertion, oracl
 |---|---|---|
 | `outputs/final_read_back_shows_progress` | It forces the final read by a change of the mode, instead of relying on reads that pause | As strict: the expectations are unchanged, and the phase is still observed on a slow drive |
 | Two tests in `tests/browser/test_decisions.py` | They select a checkbox by role and name, because the card of sites has rows with the same labels | No second reading. No assertion changed |
-| `dozen-limited-pairs` in `bench/tests/test_simulate.py` | The limit of 1.7 for the last fetcher of seed 1 failed with 1.85. That check is now an expected failure. Ten seeds must have a mean of 1.45 and a worst of 1.9, with at most two above 1.7 | **Weaker:** the second reader did not accept the mean as a replacement, since chance is not shown to be the cause. The rise came after `b6514a0c`, probably with `b2742848`. `3bc27e3` has a mean of 1.408 and a worst of 1.84, with one seed above 1.7; `ebb96e59` has 1.414 and 1.85, with two |
+| `dozen-limited-pairs` in `bench/tests/test_simulate.py` | The limit of 1.7 for the last fetcher of seed 1 failed with 1.85. That check is now an expected failure. Ten seeds must have a mean of 1.45 and a worst of 1.9, with at most two above 1.7 | **Weaker:** the second reading did not accept the mean as a replacement, since chance is not shown to be the cause. The rise came after `b6514a0c`, probably with `b2742848`. `3bc27e3` has a mean of 1.408 and a worst of 1.84, with one seed above 1.7; `ebb96e59` has 1.414 and 1.85, with two |
 | `watch_that_began_on_a_bare_mount_point_…` | It waited for a text that the state always had, and once wrote its new item before the first listing, which then held it. It now waits until the old item is held | Stricter |
 | The year's `SurplusPin` | Allows one pin in a second site if all storage pins are in one | **Weaker by that pin,** which the policy now places on purpose. It is [now required](#checks-that-projects-and-leavers-had-weakened) |
 | The bound of `saved`; the fault test's sessions | The best replica may be in any site; `Popen` replaces `setsid` | Stricter; as strict |
 | The crowd simulator's slow site links; the relay test's lagging fetcher | A limit on the mean of three seeds; a delay of 300 ms instead of 100 | **Weaker:** one seed may exceed the limit, and a smaller lag is no longer covered |
 | `mount/shows_only_readable_files` | A followed link into a mount is now refused before any open, so `Permission denied` is expected through an overlay instead | No second reading. Both refusals are checked |
-| `only_workstation_of_a_site_keeps_its_reserve_and_hands_pins_over` (`a066c0b5`) | Expected 30 to 70 MiB of pins after the last `saved`; then waited for 70 MiB and compared that sample | **Was weaker:** the lower bound is stricter, but the upper one was checked while three files were still due, so an eighth pin in the reserve would pass. The second reader added 20 s in which the pins must stay at 70 MiB. That addition has had no other reader |
+| `only_workstation_of_a_site_keeps_its_reserve_and_hands_pins_over` (`a066c0b5`) | Expected 30 to 70 MiB of pins after the last `saved`; then waited for 70 MiB and compared that sample | **Was weaker:** the lower bound is stricter, but the upper one was checked while three files were still due, so an eighth pin in the reserve would pass. The second reading added 20 s in which the pins must stay at 70 MiB. That addition has had no other reader |
 | `restarted_daemon_serves_more_seeded_files_than_its_descriptor_limit` (`a066c0b5`) | Waits until the fetcher has pinned all 2,000 files, before both daemons must become idle | **Stricter in state, weaker in time.** The pins are now required, and a pause before them no longer counts as idle, so a busy loop still fails. But the work may take 11 timeouts of 90 s instead of one, and no test bounds its speed. With a debug build at a load average of 30 or more, the whole test took 240 s |
 
 ## The tests of leavers
 
-A tester who wrote none of them read three changes.
+An independent review read three changes.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -121,7 +121,7 @@ A tester who wrote none of them read three changes.
 
 ## Two scenarios that passed only under load
 
-Both passed repeatedly on a saturated host, and failed in about half of the runs on an idle one. Each sampled a result that the daemon writes in the background. A second reader found the equality checks of both intact.
+Both passed repeatedly on a saturated host, and failed in about half of the runs on an idle one. Each sampled a result that the daemon writes in the background. A second reading found the equality checks of both intact.
 
 | Scenario | Failure | Change |
 |---|---|---|
@@ -132,7 +132,7 @@ So a new scenario has to be repeated on an idle host too.
 
 ## Checks that projects and leavers had weakened
 
-A second reader compared the simulators and the bound with `8964bde`, and found these. Someone who had written none of them made the changes. [Planted bugs](planted-bugs.md#discards-and-the-second-site) show that each check can fail, and that the earlier ones did not.
+A second reading compared the simulators and the bound with `8964bde`, and found these. Someone who had written none of them made the changes. [Planted bugs](planted-bugs.md#discards-and-the-second-site) show that each check can fail, and that the earlier ones did not.
 
 | Check | Weakness | Now |
 |---|---|---|

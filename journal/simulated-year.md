@@ -161,7 +161,7 @@ live file, which are about 12% of the year's bytes: 3.4 in all (reasoned). In a 
 | A background release needs | Seed 45 | Seed 106 with 10% corrupt copies | Verdict |
 |---|---|---|---|
 | A new read of one remaining copy | 16.2 after 360 days | 9.6 after 246 days; one file lost to corruption and a death | Too costly |
-| One remaining copy that was read at any time | 3.3 | 3.5; two files lost to corruption; no release left only corrupt pins, of 1,129 corrupt copies | Rejected by a second reader: a release can delete the last intact copy, and the oracle had been changed to allow that |
+| One remaining copy that was read at any time | 3.3 | 3.5; two files lost to corruption; no release left only corrupt pins, of 1,129 corrupt copies | Rejected by a second reading: a release can delete the last intact copy, and the oracle had been changed to allow that |
 | The same, and no read if three pins remain | Not run | | Rejected with it |
 | **A read of the last day for a move or a surplus pin, and a new one if the copy is deleted** | [test-coverage.md](test-coverage.md#simulator-runs) | | Chosen: a loss outranks the budget |
 
@@ -190,7 +190,7 @@ Each change moves every later event, so each round of 15 years was a new sample,
 | `SpaceHeldByCache`, seed 36 | Probably the pieces of a failed fetch; the fault test showed the same | They give way to other data |
 | `RepairLate` with a full link, seeds 36 and 45 | Repairs of files whose holders were only asleep took the same slots | Those stop at 8 fetches of a device |
 
-Four reports were errors of the oracle. A second reader found two of my corrections too lenient, and they were tightened.
+Four reports were errors of the oracle. A second reading found two of my corrections too lenient, and they were tightened.
 
 | Check | False report | Correction |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The simulators' oracles could not see some bugs
 
-Found by the reviewer who compared the checks with their history. Another reviewer, who wrote none of the product's fixes, restored or judged them.
+Found by a review that compared the checks with their history. Another review, independent of the product's fixes, restored or judged them.
 
 ## Restored
 

@@ -52,7 +52,7 @@ A directory whose name is taken becomes `NAME_directory`. A counter alone would 
   The first fix also held any export with the size and the second of such a file; that test now applies only to times that exFAT may have rounded.
 - A directory without search permission hid its subdirectories from the first listing, and their old files were shared after a `chmod`.
 
-## Bugs that a second reader found
+## Bugs that a second reading found
 
 Each has a scenario that failed before its fix.
 

@@ -1,6 +1,6 @@
 # A name digest kept a stolen admin's hidden admission valid
 
-**Found by.** The second tester of the core, in a review of the fix of `followup_removed_admin_invitation_ends_token`.
+**Found by.** The second series of tests of the core, in a review of the fix of `followup_removed_admin_invitation_ends_token`.
 
 **Symptom.** A stolen admin withheld an `Admit`, and published an `Invite` whose name digest was that entry's ID. After `remove` and `reject`,
 the hidden member became current and decrypted later shares.

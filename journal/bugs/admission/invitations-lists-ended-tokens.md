@@ -1,6 +1,6 @@
 # A removed device listed its ended tokens
 
-Found by the tester of the log.
+Found by the tests of the log.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A refused name list ended earlier tokens
 
-Found by the tester of the log.
+Found by the tests of the log.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A suspended member's name could be invited again
 
-**Found by.** A tester who followed another tester's lead.
+**Found by.** A test of an earlier suspicion.
 
 **Symptom.** After `invite`, `join` and `reject`, two current members had one name.
 

@@ -1,6 +1,6 @@
 # Two simultaneous `gc` commands deleted the last copies
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A damaged marker destroys an intact copy
 
-**Found by** the tester of the core.
+**Found by** the tests of the core.
 
 **How it showed.** One bit flipped in the last copy's commit marker. The daemon truncated the record before it, with the only tags of its pieces.
 

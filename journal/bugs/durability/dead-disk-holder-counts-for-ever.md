@@ -1,6 +1,6 @@
 # A holder that outlives its disk counts for ever
 
-**Found by** the tester of durability.
+**Found by** the tests of durability.
 
 **How it showed.** The volume with a holder's data directory failed with EIO. The daemon kept running, no repair began, and `at-risk` was empty. The next crash lost the file.
 

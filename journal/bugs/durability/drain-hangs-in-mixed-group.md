@@ -1,6 +1,6 @@
 # `drain` waited without a reason in a mixed group
 
-Found by the tester who rechecked the first fixes.
+Found by the tests of the first fixes.
 
 ## How it showed
 

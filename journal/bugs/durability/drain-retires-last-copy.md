@@ -1,6 +1,6 @@
 # `drain` retired a machine with the last cached copy
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

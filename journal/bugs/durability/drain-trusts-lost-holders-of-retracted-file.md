@@ -1,6 +1,6 @@
 # `drain` retired the last copy of a retracted file
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

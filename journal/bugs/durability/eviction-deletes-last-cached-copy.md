@@ -1,6 +1,6 @@
 # Eviction deletes the last cached copy of dead holders
 
-Found by the developer of `bugs/durability/gc-deletes-last-cached-copy.md`, by reading.
+Found by reading, during the fix of `bugs/durability/gc-deletes-last-cached-copy.md`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `gc` deleted the last copy because of an output that had just been deleted
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

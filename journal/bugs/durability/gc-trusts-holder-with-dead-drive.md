@@ -1,6 +1,6 @@
 # `gc` deleted the last copy while a holder's drive was dead
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A holder with a bad sector is never replaced
 
-**Found by** the tester of the core.
+**Found by** the tests of the core.
 
 **How it showed.** A holder repaired a piece into the same bad sector every 2 s. No other device took a pin, and one crash lost the file.
 

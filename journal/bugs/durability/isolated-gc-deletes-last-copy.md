@@ -1,6 +1,6 @@
 # `gc` on an isolated device deleted a file's last copy
 
-Found by a tester who reproduced the lead of another.
+Found by a test of an earlier suspicion.
 
 ## How it showed
 

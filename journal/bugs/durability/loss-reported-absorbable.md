@@ -1,6 +1,6 @@
 # A loss was called absorbable although no device could take the file
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

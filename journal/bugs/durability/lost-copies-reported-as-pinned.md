@@ -1,6 +1,6 @@
 # Lost copies are reported as pinned
 
-**Found by** the second tester of the operator's tools.
+**Found by** the second series of tests of the operator's tools.
 
 **How it showed.** After a store was replaced by a smaller one, `status` showed more pinned than stored bytes.
 

@@ -1,6 +1,6 @@
 # No repair from an output whose device has no room
 
-**Found by** the tester of durability.
+**Found by** the tests of durability.
 
 **How it showed.** Both holders died. A seeder with a small quota had the output, two devices had room, and the file stayed without a pin.
 

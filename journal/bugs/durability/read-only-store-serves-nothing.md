@@ -1,6 +1,6 @@
 # A read-only store serves nothing
 
-**Found by** the tester of the operator's tools.
+**Found by** the tests of the operator's tools.
 
 **How it showed.** After a read-only remount, every intact copy was withdrawn.
 

@@ -1,6 +1,6 @@
 # A store directory that was created again keeps its pins
 
-**Found by** the tester who checked the fix for [a renamed store](store-directory-recreated.md), which had caused it.
+**Found by** the test of the fix for [a renamed store](store-directory-recreated.md), which had caused it.
 
 **How it showed.** After `rm -rf STORE && mkdir STORE`, the deleted pins counted for an hour and nothing repaired them.
 

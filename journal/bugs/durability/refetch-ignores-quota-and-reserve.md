@@ -1,6 +1,6 @@
 # A lost store is fetched again beyond its limits
 
-**Found by** the tester of durability.
+**Found by** the tests of durability.
 
 **How it showed.** A device with a new, smaller store fetched all of its former pins, until the volume had 0 bytes free.
 

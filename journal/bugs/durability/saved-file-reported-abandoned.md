@@ -1,6 +1,6 @@
 # A saved file was reported as abandoned
 
-Found by the tester who reproduced the limits that the documents admitted.
+Found by the tests of the documented limits.
 
 ## How it showed
 

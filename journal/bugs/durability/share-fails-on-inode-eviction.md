@@ -1,6 +1,6 @@
 # An unchanged exFAT card failed as "changed"
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

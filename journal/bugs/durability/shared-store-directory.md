@@ -1,6 +1,6 @@
 # Several devices use one store directory
 
-**Found by** a tester who reproduced another tester's lead.
+**Found by** a test of an earlier suspicion.
 
 **How it showed.** Three devices had one `store_directory`. A share was `saved` on one physical copy, which a `gc` then deleted.
 

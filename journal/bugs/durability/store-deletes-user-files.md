@@ -1,6 +1,6 @@
 # The daemon deletes the user's files in its store directory
 
-**Found by** the tester of the operator's tools.
+**Found by** the tests of the operator's tools.
 
 **How it showed.** With `store_directory` set to a directory in use, `*.path` files and files in `recipes/` were deleted.
 

@@ -1,6 +1,6 @@
 # A renamed store directory is created again
 
-**Found by** a tester who reproduced another tester's lead.
+**Found by** a test of an earlier suspicion.
 
 **How it showed.** Two seconds after a rename, an empty store was at the configured path. `mv` then put the old store inside it.
 

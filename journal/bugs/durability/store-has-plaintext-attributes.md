@@ -1,6 +1,6 @@
 # The store had the attributes of a fetched directory in plaintext
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stall of the store fails jobs
 
-**Found by** the tester who checked the fix for [a hung store](../volumes/hung-store-is-never-withdrawn.md).
+**Found by** the test of the fix for [a hung store](../volumes/hung-store-is-never-withdrawn.md).
 
 **How it showed.** After a stall of 20 s, each job that started failed for good. Before that fix, it waited and completed.
 

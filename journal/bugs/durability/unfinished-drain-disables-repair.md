@@ -1,6 +1,6 @@
 # An unfinished drain disabled the repair of a retracted file
 
-Found by the tester who rechecked the first fixes.
+Found by the tests of the first fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An unreadable piece log stops the scrub
 
-**Found by** the tester of durability.
+**Found by** the tests of durability.
 
 **How it showed.** One block of a piece log returned EIO on Btrfs. `scrub` exited 1 there, and the unusable copy still counted.
 

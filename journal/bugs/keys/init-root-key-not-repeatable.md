@@ -1,6 +1,6 @@
 # An interrupted `init --root-key` could not be repeated
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The tests of the operator's tools.
 
 **Symptom.** After a crash, the same command exited 4, and the path had the key of a group that never existed.
 

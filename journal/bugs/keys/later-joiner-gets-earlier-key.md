@@ -1,6 +1,6 @@
 # A later joiner obtained an earlier key by claiming to have it
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Any device of a member that is not entitled to the key rules out the group wrap,
 
 ## Other attempts and what remains
 
-A reader of an earlier fix had suspected this, and it stayed a lead until this script.
+A review of an earlier fix had suspected this, and it stayed unproved until this script.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # An offline share silently omitted a new member (open)
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** A member joined while a laptop was offline. The laptop's next share became `saved`, and that member got exit 5.
 

@@ -1,6 +1,6 @@
 # A new device lacked keys if its inviter had missed a removal
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** A device that joined on the other side of a partition got exit 5 for a file that its sibling could fetch.
 

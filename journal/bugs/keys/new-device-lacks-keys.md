@@ -1,6 +1,6 @@
 # A new device lacked the keys beyond 512
 
-**Found by.** It was a limit that the documents admitted, and a tester reproduced it.
+**Found by.** It was a limit that the documents admitted, and a test reproduced it.
 
 **Symptom.** A new device lacked 18 of 530 keys that had been wrapped directly to its sibling.
 

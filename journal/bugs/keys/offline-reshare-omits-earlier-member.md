@@ -1,6 +1,6 @@
 # An offline `reshare` omits a member who had joined
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

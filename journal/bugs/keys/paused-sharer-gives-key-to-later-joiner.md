@@ -1,6 +1,6 @@
 # A paused sharer gives a later joiner earlier keys
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

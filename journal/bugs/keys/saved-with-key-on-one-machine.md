@@ -1,6 +1,6 @@
 # A share is saved with its key on one machine
 
-**Found by** the tester of durability.
+**Found by** the tests of durability.
 
 **How it showed.** Two members shared a workstation, and the others joined later. The share was `saved`, and unreadable after the loss of that workstation.
 

@@ -1,6 +1,6 @@
 # A share stayed pending after its sharer's database was restored
 
-**Found by.** The reviewer of the checks, in the simulators.
+**Found by.** The review of the checks, in the simulators.
 
 **Symptom.** In seed 3872 of the fault simulator at `79d07f7`, a device removed another, shared a file and got a restored database.
 Three devices fetched the copy, and none pinned it.

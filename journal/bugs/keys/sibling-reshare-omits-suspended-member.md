@@ -1,6 +1,6 @@
 # A sibling's reshare omitted a suspended member for good
 
-**Found by.** A tester who followed another tester's lead.
+**Found by.** A test of an earlier suspicion.
 
 **Symptom.** After `reject`, a later joiner still lacked a key that the sharer's other device had reshared during the
 suspension.

@@ -1,6 +1,6 @@
 # SIGHUP reported addresses as in force that it had dropped
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed the guide for a freelancer and then that for a leaver. After `project require`, `adopt --from ben` gave the freelancer the key of a file from before her admission.
+By a test that followed the guide for a freelancer and then that for a leaver. After `project require`, `adopt --from ben` gave the freelancer the key of a file from before her admission.
 
 ## Cause
 

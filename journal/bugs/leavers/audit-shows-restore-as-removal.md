@@ -1,6 +1,6 @@
 # `audit` showed a `restore` as a removal
 
-Found by a second reader of adoptions.
+Found by a second reading of adoptions.
 
 ## Cause
 

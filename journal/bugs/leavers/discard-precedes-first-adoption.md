@@ -1,6 +1,6 @@
 # A discard took a file that a running `adopt` had selected
 
-Found by a second reader of adoptions.
+Found by a second reading of adoptions.
 
 ## How it showed
 

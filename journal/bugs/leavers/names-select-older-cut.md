@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester, in two ways. `adopt --from ben take.mov` took the older of two files when the adopter lacked the later one's key. And a hire's `fetch cut.mov` gave an adoption, although a device with a slow clock had shared a later cut.
+By a test, in two ways. `adopt --from ben take.mov` took the older of two files when the adopter lacked the later one's key. And a hire's `fetch cut.mov` gave an adoption, although a device with a slow clock had shared a later cut.
 
 ## Cause
 

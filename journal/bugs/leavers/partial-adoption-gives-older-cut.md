@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester whose adopter had space for the first of two versions only. `fetch --latest` of the adoption gave the first version and exited 0. After the guide's `discard --from ben`, so did the name.
+By a test whose adopter had space for the first of two versions only. `fetch --latest` of the adoption gave the first version and exited 0. After the guide's `discard --from ben`, so did the name.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester whose subscriber was stopped while the sharer shared a file and left the project.
+By a test whose subscriber was stopped while the sharer shared a file and left the project.
 
 ## Cause
 

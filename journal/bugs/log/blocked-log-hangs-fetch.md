@@ -1,6 +1,6 @@
 # A blocked log hung fetches and the daemon's stop
 
-Found by the tester of public bug reports.
+Found by the tests of public bug reports.
 
 ## How it showed
 

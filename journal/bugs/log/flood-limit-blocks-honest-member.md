@@ -1,6 +1,6 @@
 # Flood limits refused an honest member's retraction
 
-**Found by.** The tester of the core.
+**Found by.** The tests of the core.
 
 **Symptom.** With 3 of 103 devices running, a member signed 1,500 grants. The others then refused its retraction and its shares for
 minutes, and fetched the retracted cut.

@@ -1,6 +1,6 @@
 # `is_propagated` is true for an entry that no other disk has
 
-**Found by** a tester who reproduced another tester's lead.
+**Found by** a test of an earlier suspicion.
 
 **How it showed.** With both neighbours' volumes full, `retract` reported `is_propagated`. After their restart, the retracted cut was fetched.
 

@@ -1,6 +1,6 @@
 # `--include '*.xml' --mhl` failed on half a history
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--include` of a history and of part of its clips fails with `--mhl`
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

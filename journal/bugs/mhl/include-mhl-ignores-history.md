@@ -1,6 +1,6 @@
 # `--include --mhl` ignored the share's history
 
-Found by the tester who reproduced other testers' leads.
+Found by the tests of earlier suspicions.
 
 ## How it showed
 

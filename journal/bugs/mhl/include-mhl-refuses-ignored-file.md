@@ -1,6 +1,6 @@
 # `--include --mhl` refused a file that the history ignores
 
-Found by the tester of the fixes of outputs.
+Found by the tests of the fixes of outputs.
 
 ## How it showed
 

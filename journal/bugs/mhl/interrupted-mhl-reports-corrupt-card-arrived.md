@@ -1,6 +1,6 @@
 # An interrupted `fetch --mhl` reported a corrupt card as arrived
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--mhl` withdrew its own output
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--mhl` rejected a card whose history lists `.fseventsd`
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

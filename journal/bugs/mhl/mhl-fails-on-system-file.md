@@ -1,6 +1,6 @@
 # A thumbnail failed `--mhl`
 
-Found by the tester of the fixes of outputs.
+Found by the tests of the fixes of outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--mhl` of one clip hid its siblings from the card's history
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

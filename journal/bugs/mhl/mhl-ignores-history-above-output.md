@@ -1,6 +1,6 @@
 # `--mhl` ignores a history above the directory of the output
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--mhl` accepted a corrupt clip below a newer history
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--mhl` omitted the clips at a path that was once a link
 
-Found by the tester of the fixes of outputs.
+Found by the tests of the fixes of outputs.
 
 ## How it showed
 

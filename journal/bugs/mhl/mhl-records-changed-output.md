@@ -1,6 +1,6 @@
 # `--mhl` certified a file that was edited during hashing
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two machines dropped each other's generations
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

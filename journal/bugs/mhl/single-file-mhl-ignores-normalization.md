@@ -1,6 +1,6 @@
 # `--mhl` of a single file skipped the history if the name had another normalization
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

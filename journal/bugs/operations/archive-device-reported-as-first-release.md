@@ -1,6 +1,6 @@
 # A device that had only joined was reported as release 0.1.0
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

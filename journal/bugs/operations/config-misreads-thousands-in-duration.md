@@ -1,6 +1,6 @@
 # `604.800 s` was read as ten minutes
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `doctor` hangs with the store
 
-**Found by** the second tester of the operator's tools.
+**Found by** the second series of tests of the operator's tools.
 
 **How it showed.** It printed nothing and never ended while the volume of the store hung.
 

@@ -1,6 +1,6 @@
 # A member's `doctor` passed while a file had no copy
 
-Found by a tester, as a lead.
+Found as a suspicion.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `doctor` misses copies of another owner
 
-**Found by** the tester of the operator's tools.
+**Found by** the tests of the operator's tools.
 
 **How it showed.** After `sudo cp`, no copy could be opened or repaired, and `doctor` exited 0.
 

@@ -1,6 +1,6 @@
 # `doctor` omitted a sleeping outdated device
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `1 2 days` was read as 12 days
 
-Found by the tester who followed other testers' leads.
+Found by the tests of earlier suspicions.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A hung store hangs the metrics, and then the daemon
 
-**Found by** the second tester of the operator's tools.
+**Found by** the second series of tests of the operator's tools.
 
 **How it showed.** While the volume of the store hung, each scrape took a thread. After about 510, `status` no longer answered.
 

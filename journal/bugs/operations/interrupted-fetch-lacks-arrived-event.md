@@ -1,6 +1,6 @@
 # An interrupted `fetch --mhl` had no event
 
-Found by the tester of clients.
+Found by the tests of clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An unavailable metrics address stopped the daemon
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the clients, with `clients_outage_lifts_job_limit.py`. Twelve jobs that had stalled all transferred at
+By the tests of the clients, with `clients_outage_lifts_job_limit.py`. Twelve jobs that had stalled all transferred at
 once when their holder returned.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A dry run in the query string retracted the file
 
-Found by the tester of automation.
+Found by the tests of automation.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The command line read `1.095d` as 1.095 days
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

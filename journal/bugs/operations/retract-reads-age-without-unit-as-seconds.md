@@ -1,6 +1,6 @@
 # `retract --older-than 90` meant 90 seconds
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ An age other than 0 needs a unit.
 
 ## Test
 
-The script, which the tester saw fail without the fix.
+The script, which fails without the fix.
 
 ## Cost
 

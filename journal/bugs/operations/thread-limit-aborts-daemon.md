@@ -1,6 +1,6 @@
 # A share aborted the daemon at the limit of threads
 
-Found by the tester of public bug reports.
+Found by the tests of public bug reports.
 
 ## How it showed
 

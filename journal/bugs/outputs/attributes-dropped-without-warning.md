@@ -1,6 +1,6 @@
 # An attribute was dropped without a warning
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

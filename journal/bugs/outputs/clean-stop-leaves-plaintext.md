@@ -1,6 +1,6 @@
 # A clean stop left the plaintext of a large fetch
 
-Found by the tester of files of real size.
+Found by the tests of files of real size.
 
 ## How it showed
 

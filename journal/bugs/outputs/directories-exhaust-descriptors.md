@@ -1,6 +1,6 @@
 # Concurrent fetches of directories exhausted the descriptors
 
-Found by the tester of the read-back.
+Found by the tests of the read-back.
 
 ## How it showed
 

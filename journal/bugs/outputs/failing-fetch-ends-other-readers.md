@@ -1,6 +1,6 @@
 # One full drive failed a fetch to another
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A fetch exited 0 with truncated clips
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

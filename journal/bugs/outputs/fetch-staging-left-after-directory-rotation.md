@@ -1,6 +1,6 @@
 # Plaintext stayed in a rotated directory
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

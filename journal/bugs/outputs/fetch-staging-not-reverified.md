@@ -1,6 +1,6 @@
 # A moved project received an output with wrong bytes
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

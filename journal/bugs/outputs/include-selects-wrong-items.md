@@ -1,6 +1,6 @@
 # `--include` selected too much and too little
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--include` delivered another item for a name with a final space
 
-Found by the tester of clients.
+Found by the tests of clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Cancelling a job did not make room in a full queue
 
-Found by a tester who tried to break an earlier fix, as a lead.
+Found by a review of an earlier fix, as a suspicion.
 
 ## How it showed
 

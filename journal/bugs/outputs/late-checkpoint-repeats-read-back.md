@@ -1,6 +1,6 @@
 # A late checkpoint repeated the read-back
 
-Found by the tester of the read-back.
+Found by the tests of the read-back.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Renaming a large output stalled other transfers
 
-Found by the tester of files of real size.
+Found by the tests of files of real size.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the clients, with `clients_parent_path_depends_on_working_directory.py`. A subscription into
+By the tests of the clients, with `clients_parent_path_depends_on_working_directory.py`. A subscription into
 `../Incoming` stopped when the directory in which the command had run was renamed.
 
 ## Cause

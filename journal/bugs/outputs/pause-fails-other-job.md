@@ -1,6 +1,6 @@
 # Pausing one job failed another
 
-Found by the tester of clients.
+Found by the tests of clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A resumed job overwrote the user's renamed file
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A job that waits for an absent holder makes other fetches fail for lack of space
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # A waiting job took the space of an urgent one
 
-Found by the tester of clients.
+Found by the tests of clients.
 
 ## How it showed
 

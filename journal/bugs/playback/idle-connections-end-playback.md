@@ -1,6 +1,6 @@
 # Idle connections ended a running playback
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Any local user could read a file that was being played
 
-Found by the tester who reproduced the limits that the documents admitted.
+Found by the tests of the documented limits.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The replacement of a session ended its playback
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

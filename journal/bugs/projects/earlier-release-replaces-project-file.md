@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who rolled a sharer back to `8964bde`, and ran `share --replaces` with the ID of a project file.
+By a test that rolled a sharer back to `8964bde`, and ran `share --replaces` with the ID of a project file.
 
 ## Cause
 

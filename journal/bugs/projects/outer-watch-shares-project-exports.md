@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who combined the guide's `watch ~/Exports/Heron --project heron` with an existing watch on `~/Exports`. Every member got the directory `Heron`.
+By a test that combined the guide's `watch ~/Exports/Heron --project heron` with an existing watch on `~/Exports`. Every member got the directory `Heron`.
 A project's watch with a pattern, beside one without, leaked in the same way.
 
 ## Cause

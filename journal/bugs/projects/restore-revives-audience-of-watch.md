@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who asked what a restored data directory does. A watch got `--project` after a backup. After the restore it continued by itself, for everyone.
+By asking what a restored data directory does. A watch got `--project` after a backup. After the restore it continued by itself, for everyone.
 
 ## Cause
 

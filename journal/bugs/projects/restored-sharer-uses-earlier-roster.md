@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who restored a sharer that had seen a `project remove`, and started it in a partition. The removed member read its next share.
+By a test that restored a sharer that had seen a `project remove`, and started it in a partition. The removed member read its next share.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who read `may_be_later_cut`. A removed member fetched `cut.mov` and got the earlier cut, because the clock of the later one's sharer was an hour behind.
+By reading `may_be_later_cut`. A removed member fetched `cut.mov` and got the earlier cut, because the clock of the later one's sharer was an hour behind.
 
 ## Cause
 

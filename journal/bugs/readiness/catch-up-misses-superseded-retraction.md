@@ -1,6 +1,6 @@
 # A catch-up missed a retraction that was superseded meanwhile
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 

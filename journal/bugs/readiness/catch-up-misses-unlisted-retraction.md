@@ -1,6 +1,6 @@
 # A catch-up missed a retraction that was superseded between two listings
 
-**Found by.** The second tester of the core, in a review of the fix of `core_catch_up_misses_superseded_retraction`.
+**Found by.** The second series of tests of the core, in a review of the fix of `core_catch_up_misses_superseded_retraction`.
 
 **Symptom.** A laptop caught up over a slow link while the sharer retracted other files. It became `ready`, and fetched a retracted cut.
 

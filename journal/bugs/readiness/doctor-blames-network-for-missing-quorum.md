@@ -1,6 +1,6 @@
 # `doctor` says that no device answers when only a quorum is missing
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

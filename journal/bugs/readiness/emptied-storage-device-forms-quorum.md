@@ -1,6 +1,6 @@
 # A storage device without its database counted as a quorum
 
-**Found by.** The second tester of the core, in a review of the fix of `known_stale_pair_serves_retracted_cut`.
+**Found by.** The second series of tests of the core, in a review of the fix of `known_stale_pair_serves_retracted_cut`.
 
 **Symptom.** In a cut-off site, the only storage device started without `entries.redb`. It made a stale laptop `ready`, which fetched a retracted cut.
 

@@ -1,6 +1,6 @@
 # An emptied device on new hardware formed a quorum
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

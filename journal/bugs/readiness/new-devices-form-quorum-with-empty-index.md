@@ -1,6 +1,6 @@
 # New devices that never reached the group listed no files
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

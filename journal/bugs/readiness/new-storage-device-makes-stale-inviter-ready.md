@@ -1,6 +1,6 @@
 # A stale admin became `ready` by admitting new devices
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

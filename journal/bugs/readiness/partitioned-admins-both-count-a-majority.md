@@ -1,6 +1,6 @@
 # Two partitioned admins both had a majority if one removed a third admin
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stale workstation that gets the storage role is a quorum by itself
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 

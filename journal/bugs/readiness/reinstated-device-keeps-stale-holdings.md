@@ -1,6 +1,6 @@
 # A reinstated device keeps stale holdings
 
-**Found by** the tester of the core.
+**Found by** the tests of the core.
 
 **How it showed.** A suspended device ran `gc`. After `reject` it was still listed as a seeder.
 

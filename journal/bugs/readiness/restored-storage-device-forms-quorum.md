@@ -1,6 +1,6 @@
 # A restored storage device counted as a quorum
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Stale devices made each other ready
 
-Found by the tester who reproduced the limits that the documents admitted.
+Found by the tests of the documented limits.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An admin's removal counted as propagated from memory
 
-**Found by.** The second tester of the core, in a review of the fix of `leads_propagated_only_in_memory`.
+**Found by.** The second series of tests of the core, in a review of the fix of `leads_propagated_only_in_memory`.
 
 **Symptom.** `remove` of an admin reported `is_propagated` while the neighbours' volumes were full. After their restart, that admin got new keys.
 

@@ -1,6 +1,6 @@
 # `POST /v1/remove` removed a device that the request kept
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

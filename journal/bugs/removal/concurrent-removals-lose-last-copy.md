@@ -1,6 +1,6 @@
 # Overlapping removals removed every copy
 
-Found by the tester of the log.
+Found by the tests of the log.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Overlapping removals removed the last key holders or devices
 
-Found by a tester who reproduced another tester's lead.
+Found by a test of an earlier suspicion.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A corrupt line of the audit record stopped `remove --force`
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

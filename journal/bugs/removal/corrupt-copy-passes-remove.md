@@ -1,6 +1,6 @@
 # A modified copy passed the check of `remove`
 
-Found by a tester who reproduced another tester's lead.
+Found by a test of an earlier suspicion.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A drained device took the upload of a removed one
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A failed commit delays a removed device's other uploads
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

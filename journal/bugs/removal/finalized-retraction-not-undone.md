@@ -1,6 +1,6 @@
 # An unrelated removal made a thief's retraction permanent
 
-**Found by.** It was a limit that the documents admitted, and a tester reproduced it.
+**Found by.** It was a limit that the documents admitted, and a test reproduced it.
 
 **Symptom.** After any `remove` with the root key, no command could undo a recent retraction of a retired device's file.
 

@@ -1,6 +1,6 @@
 # A finalized machine stayed safe to erase
 
-Found by a tester who reproduced another tester's lead.
+Found by a test of an earlier suspicion.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The lowest device ID, and not the founder, decided a tie of admins
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

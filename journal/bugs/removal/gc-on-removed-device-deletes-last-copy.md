@@ -1,6 +1,6 @@
 # `gc` on a removed device deleted the last copy of a live file
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

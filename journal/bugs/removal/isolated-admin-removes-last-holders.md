@@ -1,6 +1,6 @@
 # An admin without a quorum removes every holder of a saved file
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--latest` refused a full ID that had not arrived
 
-Found by the tester who followed other testers' leads.
+Found by the tests of earlier suspicions.
 
 ## How it showed
 

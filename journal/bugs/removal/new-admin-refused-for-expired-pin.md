@@ -1,6 +1,6 @@
 # A new admin could not remove a laptop because of an expired file
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

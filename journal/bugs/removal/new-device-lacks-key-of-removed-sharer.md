@@ -1,6 +1,6 @@
 # A member's new device never gets a key that its sibling has
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two admins on opposite sides of a partition removed both holders
 
-Found by the developer of bugs/removal/concurrent-removals-lose-last-copy.md, by reading.
+Found by reading, during the fix of bugs/removal/concurrent-removals-lose-last-copy.md.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # In a partition, two admins remove the last two key holders of a retracted file
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A fetch failed although its key was on the way
 
-**Found by.** A tester, without a script.
+**Found by.** A test without a script.
 
 **Symptom.** For 2 to 6 s after `reject`, a reinstated member's fetch exited 5 and asked for a `reshare`.
 

@@ -1,6 +1,6 @@
 # A restart of the sharer lost the keys that it owed
 
-**Found by.** It was a limit that the documents admitted, and a tester reproduced it.
+**Found by.** It was a limit that the documents admitted, and a test reproduced it.
 
 **Symptom.** A sharer regarded a stolen admin's removal as valid, shared a file and restarted. The reinstated member never
 got that key.

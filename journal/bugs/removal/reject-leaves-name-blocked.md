@@ -1,6 +1,6 @@
 # A rejected intruder kept a name blocked
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** A device that a thief had admitted shared a file under an existing name and retracted it. After `reject`, that
 name and `--latest` exited 6, and no command could decide anything.

@@ -1,6 +1,6 @@
 # Rejecting an admin made the shares of a member that it had removed valid
 
-**Found by.** It was a limit that the documents admitted, and a tester reproduced it.
+**Found by.** It was a limit that the documents admitted, and a test reproduced it.
 
 **Symptom.** An admin removed a member in a partition, and was rejected on the other side. `fetch --latest` then delivered
 that member's new cut, and no admin was warned.

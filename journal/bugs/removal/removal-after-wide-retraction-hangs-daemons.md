@@ -1,6 +1,6 @@
 # Removing the author of a wide retraction hung the daemon
 
-**Found by.** The second tester of the core, in a review of the fix of `versions/latest_ignores_retraction_by_removed_device`.
+**Found by.** The second series of tests of the core, in a review of the fix of `versions/latest_ignores_retraction_by_removed_device`.
 
 **Symptom.** A member signed a `Retract` of 100 ranges of 2^32 counters. `remove` of that member never returned, and the daemon hung again at each start.
 

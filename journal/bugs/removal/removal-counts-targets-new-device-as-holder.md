@@ -1,6 +1,6 @@
 # A removal counts the member's own new device as a remaining holder
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

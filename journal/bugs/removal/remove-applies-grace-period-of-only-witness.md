@@ -1,6 +1,6 @@
 # `remove` refuses a harmless removal if its only witness has a longer grace period
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` took a running device of `62e5c46` for a silent one
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` relied on a restored holder that could not serve a retracted file
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

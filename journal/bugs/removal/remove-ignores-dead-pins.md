@@ -1,6 +1,6 @@
 # `remove` trusted the pins of dead holders
 
-Found by the tester of the log.
+Found by the tests of the log.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` took a retracted file's last copy from a device of an earlier release
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` lost a retracted file whose stopped holder had learned of the retraction late
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` lost a retracted file whose retraction was missing from the audit record
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

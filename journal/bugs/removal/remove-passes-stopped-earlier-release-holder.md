@@ -1,6 +1,6 @@
 # `remove` takes a retracted file's last copy from a stopped device of an earlier release
 
-Found by the developer of `bugs/removal/remove-passes-earlier-release-holder.md`, by reading.
+Found by reading, during the fix of `bugs/removal/remove-passes-earlier-release-holder.md`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` missed a stopped holder's retracted file that the admin's device never listed
 
-Found by a tester who reproduced the lead of another.
+Found by a test of an earlier suspicion.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` took the last key holder of a recoverable file
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` took a late holder's last copy on the word of a late witness
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

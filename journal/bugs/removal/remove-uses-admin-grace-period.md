@@ -1,6 +1,6 @@
 # `remove` lost a retracted file because the admin's own grace period was short
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A rejected admin's invitation ended an honest token
 
-**Found by.** A tester who followed another tester's lead.
+**Found by.** A test of an earlier suspicion.
 
 **Symptom.** A removed admin invited a name that had an unused token. After `reject`, `join` still exited 5.
 

@@ -1,6 +1,6 @@
 # An admin that is being removed removes the other holder
 
-Found by the developer of `bugs/readiness/partitioned-admins-both-count-a-majority.md`, by reading.
+Found by reading, during the fix of `bugs/readiness/partitioned-admins-both-count-a-majority.md`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removed device never learned of its removal if its removed inviter had 8,000 entries
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removed device's retraction selected the older cut
 
-Found by the tester who reproduced the limits that the documents admitted.
+Found by the tests of the documented limits.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The only copy of a file waits for hours to be repaired
 
-**Found by** the simulated year, as `RepairLate` in seed 0 at `79d07f7`. A second reader of the tests traced it.
+**Found by** the simulated year, as `RepairLate` in seed 0 at `79d07f7`. A second reading of the tests traced it.
 
 **How it showed.** A removed machine had uploaded the last copies of two files, whose other holders had died. The only machine with room answered `Available` three times for each file, with 14, 8 and 8 running fetches. It was asked to store one of them after 5.5 hours, at 7 fetches.
 

@@ -1,6 +1,6 @@
 # `restore` made a rejected reshare valid
 
-**Found by.** A reproduction of another tester's lead.
+**Found by.** A test of an earlier suspicion.
 
 **Symptom.** An admin rejected a thief's reshare, undid the share and restored it. A later joiner could then fetch the file again.
 

@@ -1,6 +1,6 @@
 # An omitted member gets its key late if the sharer first reaches only that member
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

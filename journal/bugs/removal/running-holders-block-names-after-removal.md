@@ -1,6 +1,6 @@
 # Unrelated retracted pins blocked a member's names after a removal
 
-**Found by.** A tester who tried to break an earlier fix.
+**Found by.** A test that tried to break an earlier fix.
 
 **Symptom.** After an unconfirmed retraction by a removed device, that member's names and `--latest` exited 6 although every
 device ran. `62e5c46` delivered them.

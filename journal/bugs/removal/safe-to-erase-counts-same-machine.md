@@ -1,6 +1,6 @@
 # A daemon on the removed machine counted towards its erasure
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A holder without its copy made a machine safe to erase
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

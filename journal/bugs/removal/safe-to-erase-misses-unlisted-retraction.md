@@ -1,6 +1,6 @@
 # A removed machine was safe to erase with the last copy of a file that the admin never listed
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removed machine that missed a retraction was safe to erase with the last copy
 
-Found by a tester of the operator's tools.
+Found by a test of the operator's tools.
 
 ## How it showed
 

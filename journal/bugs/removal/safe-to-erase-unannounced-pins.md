@@ -1,6 +1,6 @@
 # A machine with an unannounced pin was called safe to erase
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Machines behind a partition were called safe to erase
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Removing a sibling left its reshare of a restored file unconfirmed
 
-**Found by.** A tester's lead, from reading the code.
+**Found by.** A suspicion from reading the code.
 
 **Symptom.** A removed device's retraction was undone, and a sibling reshared the file. After that sibling's removal, the members who had
 the key only from the reshare could fetch the file only by its full ID.

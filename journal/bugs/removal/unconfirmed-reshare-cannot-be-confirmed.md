@@ -1,6 +1,6 @@
 # An unconfirmed reshare could not be confirmed
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** A later joiner's fetch by name referred to `unconfirmed`, which listed nothing, and `confirm` exited 1.
 

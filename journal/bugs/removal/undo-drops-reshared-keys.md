@@ -1,6 +1,6 @@
 # Undoing a retraction dropped the keys of a reshare
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** After `--undo` or `restore`, a later joiner who could fetch the file before got exit 5 or 6.
 

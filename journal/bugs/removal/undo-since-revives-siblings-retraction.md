@@ -1,6 +1,6 @@
 # `--undo-since` revived a file that a sibling had retracted earlier
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** A laptop retracted a file. One grace period later the sharing device was removed with `--undo-since`, and the
 file was listed again.

@@ -1,6 +1,6 @@
 # `--undo-since` skipped retractions that arrived in a catch-up
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** After a catch-up, `remove --undo-since 1d` exited 0 and left a random part of a thief's retractions in force.
 

@@ -1,6 +1,6 @@
 # `--undo-since` left a file retracted that the admin's device had never listed
 
-**Found by.** A reproduction of another tester's lead.
+**Found by.** A test of an earlier suspicion.
 
 **Symptom.** The admin's device was off while a file was shared and a thief retracted it. `remove --undo-since` only warned.
 

@@ -1,6 +1,6 @@
 # One witness's corrected clock makes `--undo-since` list a thief's file
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

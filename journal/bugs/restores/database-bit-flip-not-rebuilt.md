@@ -1,6 +1,6 @@
 # A flipped bit in the database's version stopped the daemon
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `gc` deleted a pin after a rollback that left no trace
 
-Found by the developer of `bugs/restores/restored-gc-deletes-pin.md`, by reading.
+Found by reading, during the fix of `bugs/restores/restored-gc-deletes-pin.md`.
 
 ## How it showed
 

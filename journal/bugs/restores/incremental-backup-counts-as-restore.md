@@ -1,6 +1,6 @@
 # An incremental backup that preserves access times counts as a restore
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

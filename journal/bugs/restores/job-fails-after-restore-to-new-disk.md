@@ -1,6 +1,6 @@
 # A queued job failed after a move to a new disk
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

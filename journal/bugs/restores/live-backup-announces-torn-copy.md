@@ -1,6 +1,6 @@
 # A torn copy from a live backup counts as a pin
 
-**Found by** the tester of the operator's tools.
+**Found by** the tests of the operator's tools.
 
 **How it showed.** A backup read a copy while it arrived, and got holes and a valid commit marker. After the restore it counted, and one crash lost the file.
 

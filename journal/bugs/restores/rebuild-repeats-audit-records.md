@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_rebuild_repeats_audit_records.py`. Each share got a second record,
+By the tests of the operator's tools, with `operator_rebuild_repeats_audit_records.py`. Each share got a second record,
 and a script that resumed with its last event ID missed events.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A restart during a rebuild repeated audit records
 
-**Found by.** The second tester of the operator's tools.
+**Found by.** The second series of tests of the operator's tools.
 
 **Symptom.** A daemon lost its database, and restarted before it had reached the group. `audit` then recorded every live share again.
 

@@ -1,6 +1,6 @@
 # After a restore, a watch links an export to an unrelated share of the same name
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

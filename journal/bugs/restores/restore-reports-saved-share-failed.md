@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `restores/saved_share_is_not_reported_failed.py`. A snapshot from the middle
+By the tests of the operator's tools, with `restores/saved_share_is_not_reported_failed.py`. A snapshot from the middle
 of sealing gave `share_failed` for a share that was saved later.
 
 ## Cause

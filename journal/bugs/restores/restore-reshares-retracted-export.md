@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_restore_reshares_retracted_export.py`. After a restore of the data
+By the tests of the operator's tools, with `operator_restore_reshares_retracted_export.py`. After a restore of the data
 directory, each export since the backup was shared again, a retracted one too.
 
 ## Cause

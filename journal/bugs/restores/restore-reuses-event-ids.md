@@ -1,6 +1,6 @@
 # A restored device reused event IDs
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The tests of the operator's tools.
 
 **Symptom.** A script that continued from its last ID skipped events of the restored device without a `missed_count`.
 

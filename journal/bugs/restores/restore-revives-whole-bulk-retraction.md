@@ -1,6 +1,6 @@
 # Restoring one file revived a whole bulk retraction
 
-**Found by.** The tester of the log.
+**Found by.** The tests of the log.
 
 **Symptom.** A laptop retracted three files of its sibling with one command, and was removed later. `restore a.mov` and
 `--undo a.mov` listed all three, and named only one.

@@ -1,6 +1,6 @@
 # Restoring a backup of an earlier release made a watch share its exports again
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

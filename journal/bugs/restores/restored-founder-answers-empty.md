@@ -1,6 +1,6 @@
 # A restored founder answered from an empty index
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The tests of the operator's tools.
 
 **Symptom.** The founder's backup from before the first join was restored at another address. `list` printed "No files." without a
 warning, and `doctor` passed.

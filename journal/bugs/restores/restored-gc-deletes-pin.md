@@ -1,6 +1,6 @@
 # `gc` deletes a pin after a restore
 
-**Found by** the tester of the operator's tools.
+**Found by** the tests of the operator's tools.
 
 **How it showed.** A backup predated a pin. After the restore, an offline `gc` deleted the copy, and one lost disk then lost the file.
 

@@ -1,6 +1,6 @@
 # A restored admin that shares offline omits a member whom it admitted
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 

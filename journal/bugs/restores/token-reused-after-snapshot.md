@@ -1,6 +1,6 @@
 # A used token admits a second device after a rollback (open)
 
-**Found by.** The tester who reproduced the limits that the documents admitted.
+**Found by.** The tests of the documented limits.
 
 **Symptom.** A device joined while only its inviter ran, and stopped. The inviter's volume was rolled back to a snapshot, and the token
 admitted another device.

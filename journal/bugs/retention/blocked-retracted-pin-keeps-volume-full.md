@@ -1,6 +1,6 @@
 # A retracted file that fit nowhere kept a smaller one from moving
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

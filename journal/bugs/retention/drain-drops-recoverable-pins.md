@@ -1,6 +1,6 @@
 # Retiring its holders lost a recoverable file
 
-Found by a tester who reproduced a limit that the docs admitted.
+Found by a test of a documented limit.
 
 ## How it showed
 

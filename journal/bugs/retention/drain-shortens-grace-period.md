@@ -1,6 +1,6 @@
 # A handover shortened the grace period
 
-Found by the tester who rechecked the first fixes.
+Found by the tests of the first fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `drain` skips a retracted file after an outage of the store
 
-**Found by** the second tester of the operator's tools.
+**Found by** the second series of tests of the operator's tools.
 
 **How it showed.** A store returned intact after a long outage. `drain` reported that the machine could be retired, although it had the last copy of a recoverable file.
 

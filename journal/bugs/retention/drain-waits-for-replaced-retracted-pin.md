@@ -1,6 +1,6 @@
 # `drain` waited for a retracted pin that had been replaced
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A retracted file was not repaired when a holder lost its database too
 
-Found by a tester who reproduced the lead of another.
+Found by a test of an earlier suspicion.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `recover NAME` wrote an older cut
 
-Found by the tester of durability.
+Found by the tests of durability.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A retraction dropped the keys of later reshares
 
-Found by the tester of durability.
+Found by the tests of durability.
 
 ## How it showed
 

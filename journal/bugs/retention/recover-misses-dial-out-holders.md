@@ -1,6 +1,6 @@
 # `recover` missed holders behind a firewall
 
-Found by the tester of durability.
+Found by the tests of durability.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `remove` took the last copy of a retracted file from a holder that was off
 
-Found by the tester who rechecked the first fixes.
+Found by the tests of the first fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A retracted file was not repaired when a running holder lost its copy
 
-Found by the developer of the repair of retracted files, by reading.
+Found by reading, during work on the repair of retracted files.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Retracted files are lost to a second fault before their repair
 
-Found by the load and checker of the tester of the core, in four recorded histories of 15 minutes at `b86415c`. They had
+Found by a load and a checker for the core, in four recorded histories of 15 minutes at `b86415c`. They had
 68,473 requests. None reported a lost live file, a wrong byte, a wrong cut or a leaked key. Seed 3 passed.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Pins of retracted files kept a volume full
 
-Found by the reviewer of the checks, in the simulators.
+Found by the review of the checks, in the simulators.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A sharer takes its saved, retracted file for a cancelled share
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A holder that slept through a retraction never repaired the file
 
-Found by the tester who rechecked the first fixes.
+Found by the tests of the first fixes.
 
 ## How it showed
 

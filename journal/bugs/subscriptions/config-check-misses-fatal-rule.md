@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_config_check_misses_fatal_rule.py`. With a configured watch around
+By the tests of the operator's tools, with `operator_config_check_misses_fatal_rule.py`. With a configured watch around
 a stored subscription, the daemon exited at its start.
 
 ## Cause

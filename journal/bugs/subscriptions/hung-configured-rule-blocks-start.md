@@ -1,6 +1,6 @@
 # The daemon did not start while the volume of a configured rule hung
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ starts.
 
 ## Test
 
-The script, which the tester saw fail without the fix. It covers only the start.
+The script, which fails without the fix. It covers only the start.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # `watch` froze the daemon while the volume of a subscription hung
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The comparison runs on its own thread. After 10 s, only the paths are compared.
 
 ## Test
 
-The script, which the tester saw fail without the fix.
+The script, which fails without the fix.
 
 ## Cost
 

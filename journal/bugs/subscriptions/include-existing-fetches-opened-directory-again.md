@@ -1,6 +1,6 @@
 # `--include-existing` fetches an intact directory again after a `.DS_Store`
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

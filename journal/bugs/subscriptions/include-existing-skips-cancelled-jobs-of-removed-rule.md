@@ -1,6 +1,6 @@
 # `subscribe --include-existing` skipped the files whose jobs of a removed rule were cancelled
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

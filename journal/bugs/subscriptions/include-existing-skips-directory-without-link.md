@@ -1,6 +1,6 @@
 # `--include-existing` skipped a delivered directory that had lost a link
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `subscribe --include-existing` skips a file whose earlier path has another file
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

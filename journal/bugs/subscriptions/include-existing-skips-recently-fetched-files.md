@@ -1,6 +1,6 @@
 # A new subscription skipped the files that an earlier one had delivered
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ With `--include-existing`, it counts only if its output exists.
 
 ## Test
 
-The script, which the tester saw fail without the fix.
+The script, which fails without the fix.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A new subscription left the queued jobs on a replaced drive
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

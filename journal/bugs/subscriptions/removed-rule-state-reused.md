@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_removed_rule_state_reused.py`. After `unwatch`, a
+By the tests of jobs, subscriptions and watches, with `automation_removed_rule_state_reused.py`. After `unwatch`, a
 watch on the same directory in `config.toml` shared files that existed before it began.
 
 ## Cause

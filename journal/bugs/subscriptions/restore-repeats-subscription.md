@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_restore_repeats_subscription.py`. Each file since the backup
+By the tests of the operator's tools, with `operator_restore_repeats_subscription.py`. Each file since the backup
 arrived again, under a name that looked like a newer version.
 
 ## Cause

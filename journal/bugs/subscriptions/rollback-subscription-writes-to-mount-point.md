@@ -1,6 +1,6 @@
 # After a rollback, a subscription wrote to its bare mount point
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The additional frames of a second render extended the first
 
-Found by a second reader of trees.
+Found by a second reading of trees.
 
 ## How it showed
 

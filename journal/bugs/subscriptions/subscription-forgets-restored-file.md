@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the clients, with `clients_subscription_forgets_restored_file.py`. A retraction failed a job, 200 other
+By the tests of the clients, with `clients_subscription_forgets_restored_file.py`. A retraction failed a job, 200 other
 jobs finished, and the file did not arrive after an admin restored it.
 
 ## Cause

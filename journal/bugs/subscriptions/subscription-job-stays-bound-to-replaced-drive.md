@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `recheck_subscription_job_stays_bound_to_replaced_drive.py`. After the
+By the tests of the fixes of watches, with `recheck_subscription_job_stays_bound_to_replaced_drive.py`. After the
 deletion of `ID.volume`, the files that were queued never arrived.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the clients, with `clients_subscription_priority_ignored.py`. A share that matched two subscriptions of
+By the tests of the clients, with `clients_subscription_priority_ignored.py`. A share that matched two subscriptions of
 one directory got either priority.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the clients, with `clients_subscription_repeats_restored_files.py`. After an admin undid a thief's
+By the tests of the clients, with `clients_subscription_repeats_restored_files.py`. After an admin undid a thief's
 retractions, old files and deleted outputs arrived.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_subscription_skips_after_partial_job.py`. A directory
+By the tests of jobs, subscriptions and watches, with `automation_subscription_skips_after_partial_job.py`. A directory
 never arrived after `fetch --include --no-wait` had written a part of it there.
 
 ## Cause

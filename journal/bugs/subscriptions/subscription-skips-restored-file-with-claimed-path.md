@@ -1,6 +1,6 @@
 # A subscription did not deliver a restored file whose path another job had claimed
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A resumed job of a subscription moves to its next unclaimed path, as it does whe
 
 ## Test
 
-`failed_job_resumes_at_another_path_while_a_later_job_has_its_own`. The tester saw a script with the whole scenario fail
+`failed_job_resumes_at_another_path_while_a_later_job_has_its_own`. An independent test saw a script with the whole scenario fail
 without the fix, and it passed with it. It is not kept: it took over 40 s, and under load its first download sometimes
 ended before the retraction.
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `recheck_subscription_stops_after_restore_to_new_disk.py`. It waited for its
+By the tests of the fixes of watches, with `recheck_subscription_stops_after_restore_to_new_disk.py`. It waited for its
 old volume for good.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the clients, with `clients_subscription_writes_to_other_drive.py`. A cut was decrypted onto another
+By the tests of the clients, with `clients_subscription_writes_to_other_drive.py`. A cut was decrypted onto another
 drive at the same mount point, and never reached the subscribed one.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A subscription could not tell two exFAT drives apart on Linux
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `subscriptions/three_subscribers_deliver_to_one_directory.py`. Three machines chose
+By a test of an earlier suspicion, with `subscriptions/three_subscribers_deliver_to_one_directory.py`. Three machines chose
 the same names, and the last job failed for good.
 
 ## Cause

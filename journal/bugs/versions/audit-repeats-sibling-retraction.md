@@ -1,6 +1,6 @@
 # A sibling's retraction was audited twice
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The tests of the operator's tools.
 
 **Symptom.** One grace period after a retraction on a laptop, every device recorded a second one by the sharing device, and
 printed a second event.

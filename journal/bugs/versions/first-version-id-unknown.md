@@ -1,6 +1,6 @@
 # `--latest` refused a first version whose device was unknown
 
-Found by the tester who reproduced the limits that the documents admitted.
+Found by the tests of the documented limits.
 
 ## How it showed
 

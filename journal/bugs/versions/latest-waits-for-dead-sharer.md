@@ -1,6 +1,6 @@
 # `--latest` waited for good for a dead sharer
 
-Found by the tester who reproduced the limits that the documents admitted.
+Found by the tests of the documented limits.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `--latest` waits for ever if a sharer dies between sealing and `saved`
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Another member's share took over a name or a short ID
 
-Found by the tester of the log.
+Found by the tests of the log.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A fork was decided silently at a lead of 16 versions
 
-Found by the tester who reproduced the limits that the documents admitted.
+Found by the tests of the documented limits.
 
 ## How it showed
 

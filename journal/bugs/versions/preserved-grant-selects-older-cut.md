@@ -1,6 +1,6 @@
 # A preserved grant made a restarted device fetch the older cut
 
-**Found by.** The third tester of the core, with a crafted entry.
+**Found by.** The third series of tests of the core, with a crafted entry.
 
 **Symptom.** A removed laptop retracted version 2, and published a `Preserve` of an empty `Grant` for it. While the holders were off, a restarted device
 fetched version 1 by name and with `--latest`.

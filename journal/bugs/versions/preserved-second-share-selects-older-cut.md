@@ -1,6 +1,6 @@
 # A removed device hides a version behind a second share of its number
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Replacing a lost version by name forked its stack
 
-**Found by.** A tester who tried to break an earlier fix.
+**Found by.** A test that tried to break an earlier fix.
 
 **Symptom.** `62e5c46` then found the latest version ambiguous. So did every release once the lost copy had returned.
 

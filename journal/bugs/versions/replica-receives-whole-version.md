@@ -17,7 +17,7 @@ By reading, neither is one if the partial copy was first opened for an upload. W
 
 ## Fix
 
-None was attempted, because this round has no speed work.
+None was attempted, because it affects only speed.
 
 ## Test
 

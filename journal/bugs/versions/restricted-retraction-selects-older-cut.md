@@ -1,6 +1,6 @@
 # A restricted member's retraction selected the older cut
 
-**Found by.** The second tester of the core, in a review of the fix of `versions/latest_ignores_retraction_by_removed_device`.
+**Found by.** The second series of tests of the core, in a review of the fix of `versions/latest_ignores_retraction_by_removed_device`.
 
 **Symptom.** A restricted member retracted version 2. A device that had restarted since then fetched version 1 with `--latest`, without a wait.
 

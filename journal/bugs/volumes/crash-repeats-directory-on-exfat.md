@@ -1,6 +1,6 @@
 # A crash on exFAT delivered a directory twice
 
-Found by the tester of clients.
+Found by the tests of clients.
 
 ## How it showed
 

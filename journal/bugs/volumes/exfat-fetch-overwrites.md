@@ -1,6 +1,6 @@
 # On exFAT, a fetch overwrote another program's file
 
-Found by the tester of documented limits.
+Found by the tests of documented limits.
 
 ## How it showed
 

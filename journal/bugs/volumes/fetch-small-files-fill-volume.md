@@ -1,6 +1,6 @@
 # Small files filled a volume
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A waiting fetch wrote to the bare mount point of an ejected drive
 
-Found by the tester of the clients, first in a random run of jobs, restarts and unmounts.
+Found by the tests of the clients, first in a random run of jobs, restarts and unmounts.
 
 ## How it showed
 

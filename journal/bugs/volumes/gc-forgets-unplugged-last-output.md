@@ -1,6 +1,6 @@
 # `gc` forgets an unplugged output that is the last copy
 
-**Found by** the tester of durability.
+**Found by** the tests of durability.
 
 **How it showed.** A file had no pin, and its output was on an unplugged drive. After `gc`, the drive's return did not bring the file back.
 

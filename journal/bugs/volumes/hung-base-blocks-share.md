@@ -1,6 +1,6 @@
 # A dead network volume blocked an unrelated share
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

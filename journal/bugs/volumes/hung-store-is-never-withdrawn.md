@@ -1,6 +1,6 @@
 # A hung store is never withdrawn
 
-**Found by** the tester of durability.
+**Found by** the tests of durability.
 
 **How it showed.** With the store's FUSE server stopped, the pins counted indefinitely, and `status` had no warning.
 

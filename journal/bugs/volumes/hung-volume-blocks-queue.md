@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_hung_volume_blocks_queue.py`. After `jobs cancel` of
+By the tests of jobs, subscriptions and watches, with `automation_hung_volume_blocks_queue.py`. After `jobs cancel` of
 a job on an unresponsive volume, `jobs` hung and no subscription delivered.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A dead network volume blocked the uploads of other files
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

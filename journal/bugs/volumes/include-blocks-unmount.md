@@ -1,6 +1,6 @@
 # A waiting `--include` blocked an unmount
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

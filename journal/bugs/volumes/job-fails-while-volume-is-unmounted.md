@@ -1,6 +1,6 @@
 # A manual job fails if its drive is not mounted at the start
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A job that has all its pieces blocks the queue while its volume hangs
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

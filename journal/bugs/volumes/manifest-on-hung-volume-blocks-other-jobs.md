@@ -1,6 +1,6 @@
 # A manifest on a hung volume blocked those of other jobs
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ The job on the hung volume still cannot be cancelled.
 
 ## Test
 
-The script, which the tester saw fail without the fix.
+The script, which fails without the fix.
 
 ## Cost
 

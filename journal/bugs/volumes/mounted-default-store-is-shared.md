@@ -1,6 +1,6 @@
 # Devices share a volume that is mounted at the default store path
 
-**Found by** the tester who checked the fix for [a shared store](../durability/shared-store-directory.md).
+**Found by** the test of the fix for [a shared store](../durability/shared-store-directory.md).
 
 **How it showed.** One export was mounted at `store` in two data directories, and a share was `saved` on one physical copy.
 

@@ -1,6 +1,6 @@
 # An item with a colon vanished on NTFS
 
-Found by the tester who reproduced other testers' leads.
+Found by the tests of earlier suspicions.
 
 ## How it showed
 

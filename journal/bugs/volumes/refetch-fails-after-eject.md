@@ -1,6 +1,6 @@
 # A fetch failed after an earlier output was ejected
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

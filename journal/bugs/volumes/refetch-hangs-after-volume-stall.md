@@ -1,6 +1,6 @@
 # A fetch waited although its own earlier output had returned
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

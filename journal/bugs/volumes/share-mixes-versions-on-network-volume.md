@@ -1,6 +1,6 @@
 # A share mixed two versions of a file on a server
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The store is created on another drive
 
-**Found by** a tester who reproduced another tester's lead.
+**Found by** a test of an earlier suspicion.
 
 **How it showed.** Another drive took the device node and mount point of the store's drive. The running daemon created a store there, and `saved` counted its copy.
 

@@ -1,6 +1,6 @@
 # An output on a pulled drive was never seeded again
 
-Found by the tester of fetches and outputs.
+Found by the tests of fetches and outputs.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `followup_configured_watch_skips_new_exports.py`. Exports that
+By a test of an earlier suspicion, with `followup_configured_watch_skips_new_exports.py`. Exports that
 were made while an old item could not be inspected were never shared.
 
 ## Cause

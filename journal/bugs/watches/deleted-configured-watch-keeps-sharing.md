@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_deleted_configured_watch_keeps_sharing.py`. A watch that was both
+By the tests of the operator's tools, with `operator_deleted_configured_watch_keeps_sharing.py`. A watch that was both
 added and configured ran on after its deletion from `config.toml`.
 
 ## Cause

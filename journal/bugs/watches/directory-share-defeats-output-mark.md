@@ -1,6 +1,6 @@
 # Any directory of the same time hid a retracted output
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A watch shared a delivered directory after Finder had written into it
 
-Found by a second reader of trees.
+Found by a second reading of trees.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ The job syncs `.reelswarm-output-NAME` before it publishes a directory. A watch 
 inside it. The name is literal, so the volume's own rules for case apply. With a folded
 name, creating `PACKAGE` as a parent would have deleted the marker of `package`.
 
-A tester then broke that fix in five ways:
+An independent test then broke that fix in five ways:
 
 | Leak | Cause | Fix |
 |---|---|---|

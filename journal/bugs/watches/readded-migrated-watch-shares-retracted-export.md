@@ -1,6 +1,6 @@
 # A migrated watch that is added again shares a retracted export
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

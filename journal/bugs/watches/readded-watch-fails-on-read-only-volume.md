@@ -1,6 +1,6 @@
 # A removed watch cannot be added again while its directory is read-only
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

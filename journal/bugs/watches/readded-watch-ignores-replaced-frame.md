@@ -1,6 +1,6 @@
 # A watch silently ignored a replaced frame of an existing directory
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

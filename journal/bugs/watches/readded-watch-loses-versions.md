@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of faults that users of similar tools have reported, with `reports_readded_watch_loses_versions.py`. After
+By the tests of faults that users of similar tools have reported, with `reports_readded_watch_loses_versions.py`. After
 `unwatch` and `watch`, the next export started a new stack, so `--latest` delivered the earlier cut.
 
 ## Cause

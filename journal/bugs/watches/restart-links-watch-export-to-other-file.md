@@ -1,6 +1,6 @@
 # After a restart, a watch made its export a version of an unrelated share
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ one. `marks_shares` in its state tells whether an earlier build may have made th
 
 ## Test
 
-The script, which the tester saw fail without the fix. It also expects that nothing is held.
+The script, which fails without the fix. It also expects that nothing is held.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_restore_revives_removed_watch.py`. After a backup, `unwatch` and a
+By the tests of the operator's tools, with `operator_restore_revives_removed_watch.py`. After a backup, `unwatch` and a
 restore, the private files that the directory had received since were shared.
 
 ## Cause

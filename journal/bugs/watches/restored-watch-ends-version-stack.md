@@ -1,6 +1,6 @@
 # After a restore, a watch did not link a new export to its share since the backup
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The choice of the first version is from reading, and has no test.
 
 ## Test
 
-The script, which the tester saw fail without the fix.
+The script, which fails without the fix.
 
 ## Cost
 

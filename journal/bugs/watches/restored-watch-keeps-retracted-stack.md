@@ -1,6 +1,6 @@
 # A restored watch keeps a retracted stack, and ignores its own later share
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

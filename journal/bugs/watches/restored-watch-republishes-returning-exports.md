@@ -1,6 +1,6 @@
 # After a restore, a watch republished a retracted export that was copied back later
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ shared again if it returns late and its mtime is older than that period, or was 
 
 ## Test
 
-The script, which the tester saw fail without the fix.
+The script, which fails without the fix.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A file that is retracted while a pin moves is never repaired
 
-Found by the tester of the core.
+Found by the tests of the core.
 
 ## How it showed
 

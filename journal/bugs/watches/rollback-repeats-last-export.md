@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who stopped a daemon cleanly and ran `8964bde` five times during 90 exports, on an overloaded host. Three exports were listed twice, with no version link.
+By a test that stopped a daemon cleanly and ran `8964bde` five times during 90 exports, on an overloaded host. Three exports were listed twice, with no version link.
 Without rollbacks, 11 kills and 3 full disks during 260 exports gave no duplicate and no loss.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `restores/watch_shares_no_old_exports_after_tar_migration.py`. After a move with `tar`,
+By the tests of the operator's tools, with `restores/watch_shares_no_old_exports_after_tar_migration.py`. After a move with `tar`,
 which rounds mtimes, a watch shared every item, private ones too, and an old cut became the latest.
 
 ## Cause

@@ -1,6 +1,6 @@
 # The advice for a held directory did not work
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

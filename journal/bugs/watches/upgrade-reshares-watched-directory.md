@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_upgrade_reshares_watched_directory.py`. After an upgrade from
+By the tests of the operator's tools, with `operator_upgrade_reshares_watched_directory.py`. After an upgrade from
 3583b36, an unchanged directory with an unpacked `.reelswarm-digests` was shared again.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `recheck_upgraded_watch_holds_new_render.py`. A directory that was deleted
+By the tests of the fixes of watches, with `recheck_upgraded_watch_holds_new_render.py`. A directory that was deleted
 and rendered again with the same sizes was held.
 
 ## Cause

@@ -1,6 +1,6 @@
 # After the upgrade, a `chmod` makes a watch call a shared directory "not shared"
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 

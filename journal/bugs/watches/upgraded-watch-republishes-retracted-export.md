@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `recheck_upgraded_watch_republishes_retracted_export.py`. A retracted second
+By the tests of the fixes of watches, with `recheck_upgraded_watch_republishes_retracted_export.py`. A retracted second
 version was still in the directory, and was shared after its ctime changed.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A watch refused a directory of selected stills
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `followup_watch_forgets_failed_share.py`. The store was lost
+By a test of an earlier suspicion, with `followup_watch_forgets_failed_share.py`. The store was lost
 while the share was pending, and the export was never delivered.
 
 ## Cause

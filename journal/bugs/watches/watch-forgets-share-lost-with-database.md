@@ -1,6 +1,6 @@
 # A watch never shared an export whose pending share was lost with the database
 
-Found by the tester of the operator's tools.
+Found by the tests of the operator's tools.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ If the reconciled log does not know a pending share, the watch shares its item a
 
 ## Test
 
-The script, which the tester saw fail without the fix.
+The script, which fails without the fix.
 
 ## Cost
 

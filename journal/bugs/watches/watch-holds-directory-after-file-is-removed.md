@@ -1,6 +1,6 @@
 # A watch held a directory after a stray file had left it
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `watches/shares_export_after_restart_on_network_volume.py`. On a volume
+By the tests of the fixes of watches, with `watches/shares_export_after_restart_on_network_volume.py`. On a volume
 without identifiers, an export that was waiting at a restart was held.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A watch held an export whose mtime ended with the mark of a subscription
 
-Found by a tester who tried to break an earlier fix.
+Found by a test that tried to break an earlier fix.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_watch_ignores_rollback.py`. An earlier export was put
+By the tests of jobs, subscriptions and watches, with `automation_watch_ignores_rollback.py`. An earlier export was put
 back with its mtime, and `--latest` still delivered the withdrawn one.
 
 ## Cause

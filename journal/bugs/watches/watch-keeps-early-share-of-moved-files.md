@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `recheck_watch_keeps_early_share_of_moved_files.py`. Both the incomplete and
+By the tests of the fixes of watches, with `recheck_watch_keeps_early_share_of_moved_files.py`. Both the incomplete and
 the finished share stayed listed.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A watch and a subscription looped on a clip from the future
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

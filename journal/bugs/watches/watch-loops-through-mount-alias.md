@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `followup_watch_loops_through_mount_alias.py`. A subscription
+By a test of an earlier suspicion, with `followup_watch_loops_through_mount_alias.py`. A subscription
 into a bind mount of a watched directory was accepted, and one file was shared without end.
 
 ## Cause

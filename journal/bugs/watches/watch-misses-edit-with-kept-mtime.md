@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of faults that users of similar tools have reported, with `reports_watch_misses_edit_with_kept_mtime.py`.
+By the tests of faults that users of similar tools have reported, with `reports_watch_misses_edit_with_kept_mtime.py`.
 A corrected timecode with the same size and mtime was never shared.
 
 ## Cause

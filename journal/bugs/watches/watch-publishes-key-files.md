@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `followup_watch_publishes_key_files.py`. A watch on the data
+By a test of an earlier suspicion, with `followup_watch_publishes_key_files.py`. A watch on the data
 directory gave `identity` and `root.key` to every member.
 
 ## Cause

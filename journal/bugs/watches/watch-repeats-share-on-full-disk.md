@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `watches/shares_once_on_full_disk.py`. While the
+By the tests of jobs, subscriptions and watches, with `watches/shares_once_on_full_disk.py`. While the
 volume of the data directory was full, one export was shared at each retry.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A watch published another member's retracted cut
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

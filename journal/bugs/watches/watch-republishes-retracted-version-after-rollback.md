@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `recheck_watch_republishes_retracted_version_after_rollback.py`. A restore
+By the tests of the fixes of watches, with `recheck_watch_republishes_retracted_version_after_rollback.py`. A restore
 of the watched directory brought back a retracted version, which was shared again.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_watch_retracts_separate_export.py`. A saved EDL was
+By the tests of jobs, subscriptions and watches, with `automation_watch_retracts_separate_export.py`. A saved EDL was
 retracted because a later, separate export started with its bytes.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A watch that returned to `config.toml` shared its exports again
 
-Found by a tester who tried to break an earlier fix, as a lead.
+Found by a review of an earlier fix, as a suspicion.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A watch published a drive that was mounted at one of its items
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

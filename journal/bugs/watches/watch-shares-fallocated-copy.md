@@ -1,6 +1,6 @@
 # A watch shared a preallocated copy at its second attempt
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of faults that users of similar tools have reported, with `reports_watch_shares_item_without_submount.py`.
+By the tests of faults that users of similar tools have reported, with `reports_watch_shares_item_without_submount.py`.
 While a volume inside an item was unmounted, the remainder became the latest version.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A watch published a directory that took its path while the daemon was off
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `watches/ignores_other_drive_at_mount_point.py`. A second drive was
+By the tests of jobs, subscriptions and watches, with `watches/ignores_other_drive_at_mount_point.py`. A second drive was
 mounted at the path of the watched one, and its year-old files were shared with the group.
 
 ## Cause

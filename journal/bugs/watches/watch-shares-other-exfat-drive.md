@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the fixes of watches, with `watches/ignores_other_exfat_drive.py`. The drive was swapped while the
+By the tests of the fixes of watches, with `watches/ignores_other_exfat_drive.py`. The drive was swapped while the
 daemon was stopped.
 
 ## Cause

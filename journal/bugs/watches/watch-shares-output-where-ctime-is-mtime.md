@@ -16,7 +16,7 @@ The exemption is gone, since [the new mark](watch-holds-export-with-coincident-m
 
 ## Other attempts and what remains
 
-The lead predicted a loop of shares. By reading, a listed share is recognized without the mark, so only retracted ones
+The first suspicion was a loop of shares. By reading, a listed share is recognized without the mark, so only retracted ones
 were affected.
 
 ## Test

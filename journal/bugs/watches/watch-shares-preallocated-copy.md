@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of faults that users of similar tools have reported, with `reports_watch_shares_preallocated_copy.py`. A
+By the tests of faults that users of similar tools have reported, with `reports_watch_shares_preallocated_copy.py`. A
 WAV and a DPX file whose last three quarters were not written yet were shared, and stayed listed.
 
 ## Cause

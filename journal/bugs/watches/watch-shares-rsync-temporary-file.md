@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of faults that users of similar tools have reported, with `reports_watch_shares_rsync_temporary_file.py`.
+By the tests of faults that users of similar tools have reported, with `reports_watch_shares_rsync_temporary_file.py`.
 A card was shared with `.C002.R3D.a8Xk2Q` in place of a clip.
 
 ## Cause

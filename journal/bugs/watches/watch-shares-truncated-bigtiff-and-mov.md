@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `followup_watch_shares_truncated_bigtiff_and_mov.py`. Half of a
+By a test of an earlier suspicion, with `followup_watch_shares_truncated_bigtiff_and_mov.py`. Half of a
 BigTIFF file, or of a movie without `ftyp`, was shared.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_watch_shares_unfinished_media.py`. Frames named
+By the tests of jobs, subscriptions and watches, with `automation_watch_shares_unfinished_media.py`. Frames named
 `shot_0001_beauty.png` were shared with two missing, and so was a half-written preallocated WAV file.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `watches/shares_exports_after_volume_change.py`. An export that
+By a test of an earlier suspicion, with `watches/shares_exports_after_volume_change.py`. An export that
 waited while the volume was missing was neither shared nor named after the deletion of `ID.volume`.
 
 ## Cause

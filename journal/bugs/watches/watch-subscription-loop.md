@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of faults that users of similar tools have reported, with `reports_watch_subscription_loop.py`. One export
+By the tests of faults that users of similar tools have reported, with `reports_watch_subscription_loop.py`. One export
 became 17 shares in 25 s.
 
 ## Cause

@@ -1,6 +1,6 @@
 # Closed dialogs of contents used up the page's connections
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removal included a device that its dialog had never shown
 
-Found by the tester of the clients.
+Found by the tests of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A cancelled share was shared
 
-**Found by.** A tester of the web page, in Chromium.
+**Found by.** A test of the web page, in Chromium.
 
 **Symptom.** With the daemon suspended, the user chose Share and Cancel, and reloaded. The daemon shared the file when it
 resumed.

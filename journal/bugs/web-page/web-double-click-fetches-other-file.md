@@ -1,6 +1,6 @@
 # A double click fetched another file with the same name
 
-**Found by.** A tester of the web page, in Chromium.
+**Found by.** A test of the web page, in Chromium.
 
 **Symptom.** A share that arrived between the two clicks moved the rows, and the dialog did not show the difference.
 

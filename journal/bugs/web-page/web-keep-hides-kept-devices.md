@@ -1,6 +1,6 @@
 # "Keep" kept more devices than the dialog showed
 
-**Found by.** A tester of the web page, in Chromium.
+**Found by.** A test of the web page, in Chromium.
 
 **Symptom.** A had admitted B, and B had admitted C. Removing A with only "Keep B" ticked also kept C.
 

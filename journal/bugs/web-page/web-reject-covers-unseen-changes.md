@@ -1,6 +1,6 @@
 # "Reject" covered changes that its dialog did not show
 
-**Found by.** A tester of the web page, in Chromium.
+**Found by.** A test of the web page, in Chromium.
 
 **Symptom.** Rejecting one device's row also rejected the row of a removed device that it had admitted. The notice said
 "Rejected" or "Confirmed" even without an effect.

@@ -1,6 +1,6 @@
 # The dialog of a removal promised to keep files that it lost
 
-**Found by.** A tester of the web page, in Chromium.
+**Found by.** A test of the web page, in Chromium.
 
 **Symptom.** "The group keeps" named files that a forced removal lost or an undo period voided. Admitted members and
 `unreached_devices` were never shown.

@@ -1,6 +1,6 @@
 # The page's list showed sealed pins like fetched files, and former members like current ones
 
-Found by a tester of the web page.
+Found by a test of the web page.
 
 ## How it showed
 

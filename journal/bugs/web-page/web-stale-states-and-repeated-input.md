@@ -1,6 +1,6 @@
 # The page kept states after their cause, and acted twice on one input
 
-**Found by.** A tester of the web page, in Chromium.
+**Found by.** A test of the web page, in Chromium.
 
 **Symptom.** A retraction elsewhere did not reach "Recent shares", the player, the selection or a paused job. Notices
 outlived their failures, a stopped daemon left an earlier visit's data, and two jobs of one card showed one job's progress.
