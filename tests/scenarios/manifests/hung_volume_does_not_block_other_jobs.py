@@ -2,7 +2,7 @@
 
 Steps: queue `fetch --no-wait --mhl` to a FUSE volume, and suspend the server of that volume during the hashing. Queue
 another --mhl job to the local disk.
-Promise: A2, A13, and the rule of section H in KNOWN-BUGS.md (a dead volume ends only the work that needs it).
+Promise: A2, A13.
 --control: the server is not suspended.
 """
 

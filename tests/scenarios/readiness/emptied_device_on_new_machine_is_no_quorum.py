@@ -6,7 +6,7 @@ Steps:
    another machine ID, as after the replacement of its system disk. Both daemons start.
 3. cleo fetches the cut by name.
 
-Promises: L3, L4, L6; RULES.md (an empty disk catches up before it votes).
+Promises: L3, L4, L6.
 Expected: cleo is not `ready`, and the fetch fails.
 --control keeps the machine ID.
 """

@@ -5,7 +5,7 @@ Steps:
 2. The site of cleo and of vault, the only storage device, is cut off. vault loses `entries.redb`. Both daemons start.
 3. cleo fetches the cut by name.
 
-Promises: L3, L4, L6 (an old or empty disk revives nothing); RULES.md (an empty disk catches up before it votes).
+Promises: L3, L4, L6 (an old or empty disk revives nothing).
 Expected: cleo is not `ready`, and the fetch fails.
 --control keeps the database of vault.
 """

@@ -5,7 +5,7 @@ Steps:
 2. ben retracts the cut, and the four running devices, vault among them, have that retraction.
 3. The site of cleo, eve and vault is cut off. vault is restored. The three daemons start, and cleo fetches the cut.
 
-Promises: L3, L4, L6 (a restored disk revives nothing); RULES.md (an old disk catches up before it votes).
+Promises: L3, L4, L6 (a restored disk revives nothing).
 Expected: cleo is not `ready`, and the fetch fails.
 --control does not restore the backup.
 """

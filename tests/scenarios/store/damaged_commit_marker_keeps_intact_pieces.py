@@ -5,7 +5,7 @@ Steps:
 2. One bit flips in the commit marker at the end of cleo's copy. Its ciphertext and signed hashes are intact.
 3. cleo runs `scrub`, and ana fetches the file.
 
-Promises: S9; RULES.md, Robustness (never lose data that cannot be replaced).
+Promises: S9.
 Expected: the daemon verifies the pieces against their signed hashes and keeps them, so the fetch succeeds.
 --control flips a bit in the header instead.
 """

@@ -3,7 +3,7 @@
 Steps: ben's `config.toml` has a watch on a local directory and a subscription on a FUSE volume, like a NAS. Its server
 stops. He starts the daemon.
 
-Promises: O3, A3; the rule of section H of KNOWN-BUGS.md.
+Promises: O3, A3.
 Expected: the daemon starts. --control does not stop the server.
 """
 

@@ -3,7 +3,7 @@
 Steps: ben subscribes into a directory on a FUSE volume, like a NAS. Its server stops. He runs `watch` on a local
 directory, interrupts it, and repeats it (the daemon has up to 4 worker threads). Then he runs `status`.
 
-Promises: L5; the rule of section H of KNOWN-BUGS.md. Expected: `status` answers. --control does not stop the server.
+Promises: L5. Expected: `status` answers. --control does not stop the server.
 """
 
 import os
