@@ -364,6 +364,18 @@ def build_busy_members(scale: StudioScale, rng: Random) -> Studio:
     return studio
 
 
+def build_sharing_members(scale: StudioScale, rng: Random) -> Studio:
+    """Four members of the crowd share a file of a third of the size, which two members and an idle machine fetch."""
+    studio, (sharer, *nodes) = Studio(scale.create_sites(2, 24, 4)), rng.sample(range(48), 48)
+    fetchers, idle_nodes = nodes[:28], nodes[28:]
+    studio.shares.append(scale.create_share(sharer, fetchers, priority=CUT_PRIORITY))
+    for index in range(4):
+        receivers, start_s = [*fetchers[4 + index : 12 : 4], idle_nodes[index]], (0.1 + 0.1 * index) * scale.bound_s
+        share = scale.create_share(fetchers[index], receivers, start_s=start_s, size_factor=1 / 3, name=OTHER_SHARES)
+        studio.shares.append(share)
+    return studio
+
+
 def create_mixed_case(build: Callable[[StudioScale, Random], Studio]) -> Case:
     return Case(build, StudioScale(5, 72), StudioScale(100, 2500))
 
@@ -433,4 +445,5 @@ CASES: dict[str, Case] = {
     "slow-disks": Case(build_slow_disks),
     "overlapping": Case(build_overlapping_crowds),
     "busy-members": Case(build_busy_members, StudioScale(12.5, 72)),
+    "sharing-members": Case(build_sharing_members, StudioScale(20, 100)),
 }

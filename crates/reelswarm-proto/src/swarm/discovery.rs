@@ -251,6 +251,7 @@ impl Discovery {
             _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
             _ if exchange.delta_mode == DeltaMode::LackingBase => MIN_IMPORT_WEIGHT,
             _ if !exchange.should_import(context) => MIN_IMPORT_WEIGHT,
+            _ if context.downlink.is_outweighed(exchange.swarm_id, context.now) => MIN_IMPORT_WEIGHT,
             Profile { is_behind: true, .. } => MIN_IMPORT_WEIGHT,
             _ => MAX_IMPORT_WEIGHT,
         }

@@ -15,7 +15,7 @@ use super::capacity::CapacityMeter;
 use super::delta::DeltaMode;
 use super::deputy::ForeignPieces;
 use super::interest_policy::InterestPolicy;
-use super::link_scheduler::Direction;
+use super::link_scheduler::{Direction, UploadRole};
 use super::message::{SwarmId, SwarmMessage, Update};
 use super::meter::{MovingAverage, RateMeter};
 use super::pace::PaceMeter;
@@ -65,6 +65,8 @@ pub struct Exchange {
     pub layout: PieceLayout,
     /// Whether this device seals or seeds the file, as opposed to fetching it.
     pub is_source: bool,
+    /// Whether the log has listed no other holder since this source opened the file.
+    is_only_holder: bool,
     pub stored_pieces: PieceSet,
     /// `stored_pieces` in the order in which they were stored.
     pub stored_order: Vec<u32>,
@@ -130,6 +132,7 @@ impl Exchange {
             swarm_id: file_id.into(),
             layout,
             is_source,
+            is_only_holder: is_source && !has_other_holder(file_id, context),
             stored_pieces: PieceSet::new(layout.piece_count()),
             stored_order: Vec::new(),
             has_dropped_pieces: false,
@@ -376,6 +379,7 @@ impl Exchange {
             .max(self.layout.piece_bytes() / MAX_BUFFER_OVERCOMMIT);
         self.max_buffered_count = (MAX_BUFFERED_BYTES / payload_bytes / download_count.max(1)).max(MIN_BUFFERED_COUNT);
         self.ban_end_times.retain(|_, end_time| now < *end_time);
+        self.is_only_holder = self.is_only_holder && !has_other_holder(self.file_id, context);
         self.update_yielding(context);
         // A download that yields to the log or to another file is not stalled, nor is a paused reader.
         if self.is_yielding
@@ -405,9 +409,21 @@ impl Exchange {
 
     pub fn update_demands(&self, context: &mut Context<'_>) {
         context.uplink.set_demand(self.swarm_id, self.get_upload_demand().unwrap_or_default());
-        // No relay can make up for an importer, which has its site's only copy of a stripe.
-        context.uplink.set_relayed(self.swarm_id, self.has_relay() && self.import_stripes == Stripes::NONE);
+        context.uplink.set_role(self.swarm_id, self.get_upload_role());
         context.downlink.set_demand(self.swarm_id, self.demand);
+    }
+
+    fn get_upload_role(&self) -> UploadRole {
+        match self.is_source {
+            true if self.is_only_holder => UploadRole::OnlyHolder,
+            true => UploadRole::Holder,
+            false => UploadRole::Member {
+                neighbour_count: self.peers.iter().filter(|peer| peer.is_open && peer.is_mesh()).count(),
+                stripe_count: self.import_stripes.union(self.zone_stripes).0.count_ones(),
+                // No relay can make up for an importer, which has its site's only copy of a stripe.
+                is_relayed: self.has_relay() && self.import_stripes == Stripes::NONE,
+            },
+        }
     }
 
     fn detect_slow_uplink(&mut self, context: &Context<'_>) {
@@ -548,6 +564,10 @@ impl Exchange {
             ..std::mem::take(&mut peer.pending_update)
         }
     }
+}
+
+fn has_other_holder(file_id: FileId, context: &Context<'_>) -> bool {
+    context.directory.list_holders(file_id).iter().any(|device| *device != context.own_id)
 }
 
 /// Returns whether this device's uplink should keep up with the download of `peer`.

@@ -19,6 +19,11 @@ use super::window::{Route, Window};
 const MIN_REPLICA_WEIGHTS: [f64; 2] = [0.25, 0.0625];
 /// The weight of other uploads, except repairs, beside a file that relays also upload.
 const UNRELAYED_WEIGHT: f64 = 4.0;
+/// On the uplink of a crowd's member, a file's only copy has a weight of 1 for each neighbour that can make up for the
+/// member, up to this number. That is divided by one more than the number of stripes that the member imports.
+const MAX_ONLY_COPY_WEIGHT: usize = 8;
+/// A file with at most this weight beside a larger one gets too little of the link to supply others.
+const MAX_OUTWEIGHED_RATIO: f64 = 0.25;
 /// The part of its minimum window that an oversubscribed flow keeps while the queue is long. For all flows, that costs a
 /// crowd behind switches a tenth (`journal/unreachable-devices.md`).
 const OVERSUBSCRIBED_WINDOW_FRACTION: f64 = 0.3;
@@ -51,6 +56,18 @@ pub enum Direction {
     Down,
 }
 
+/// How much the receivers of a file depend on the uploads of this device.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum UploadRole {
+    /// No other device has the whole file, so it is at risk until it has been uploaded.
+    OnlyHolder,
+    #[default]
+    Holder,
+    /// Its neighbours have the same pieces, except for the `stripe_count` stripes that it imports for its site or zone.
+    /// With `is_relayed`, relays make up for what it does not upload.
+    Member { neighbour_count: usize, stripe_count: u32, is_relayed: bool },
+}
+
 /// The traffic of one file.
 struct Flow {
     demand: Demand,
@@ -62,8 +79,7 @@ struct Flow {
     activity_end_time: Duration,
     /// The number of active files in its class at the last tick, and at least 1.
     class_size: f64,
-    /// Relays make up for what this device does not upload.
-    is_relayed: bool,
+    role: UploadRole,
     /// Its receivers are always ready, so its whole window would be queued at this link and delay this device's claims.
     is_oversubscribed: bool,
     rate: RateMeter,
@@ -73,6 +89,20 @@ struct Flow {
 impl Flow {
     fn get_file_demand(&self) -> FileDemand {
         FileDemand { demand: self.demand, size_bytes: self.layout.size_bytes(), class_size: self.class_size }
+    }
+
+    /// Returns the least weight that its role gives it beside `other`, whatever its receivers' priorities are.
+    fn get_min_weight_ratio(&self, other: &Self) -> Option<f64> {
+        let is_urgent = self.role == UploadRole::OnlyHolder
+            && self.demand.class != TrafficClass::Repair
+            && other.demand.class != TrafficClass::Playback;
+        let weight = match other.role {
+            UploadRole::OnlyHolder | UploadRole::Holder => 0.0,
+            UploadRole::Member { neighbour_count, stripe_count, .. } => {
+                neighbour_count.min(MAX_ONLY_COPY_WEIGHT) as f64 / f64::from(1 + stripe_count)
+            }
+        };
+        is_urgent.then_some(weight.max(MIN_REPLICA_WEIGHTS[Direction::Up as usize]) / self.class_size)
     }
 
     fn piece_bytes(&self) -> f64 {
@@ -113,7 +143,7 @@ impl LinkScheduler {
     }
 
     pub fn add_file(&mut self, swarm_id: SwarmId, layout: PieceLayout) {
-        let (demand, loads, activity_end_time, is_relayed, rate, delay) = Default::default();
+        let (demand, loads, activity_end_time, role, rate, delay) = Default::default();
         self.flows.insert(
             swarm_id,
             Flow {
@@ -123,7 +153,7 @@ impl LinkScheduler {
                 loads,
                 activity_end_time,
                 class_size: 1.0,
-                is_relayed,
+                role,
                 is_oversubscribed: false,
                 rate,
                 delay,
@@ -152,8 +182,8 @@ impl LinkScheduler {
         self.peak_delay_seconds = (PEAK_DELAY_DECAY * self.peak_delay_seconds).max(self.queue_delay.value());
     }
 
-    pub fn set_relayed(&mut self, swarm_id: SwarmId, is_relayed: bool) {
-        self.get_flow(swarm_id).is_relayed = is_relayed;
+    pub fn set_role(&mut self, swarm_id: SwarmId, role: UploadRole) {
+        self.get_flow(swarm_id).role = role;
     }
 
     pub fn set_oversubscribed(&mut self, swarm_id: SwarmId, is_oversubscribed: bool) {
@@ -298,18 +328,33 @@ impl LinkScheduler {
                 let [import_bytes, mesh_bytes] =
                     self.windows.each_ref().map(|window| window.compute_min_bytes(other.piece_bytes(), now));
                 let window_bytes = if other.loads[Route::Mesh as usize] > 0.0 { mesh_bytes } else { import_bytes };
+                let mut delay_seconds = flow.delay.value().min(other.delay.value());
+                // A slow replica has a queue at its own downlink, and leaves the rest of this uplink to the crowd.
+                if other.role == UploadRole::OnlyHolder && matches!(flow.role, UploadRole::Member { .. }) {
+                    delay_seconds = delay_seconds.min(self.queue_delay.value());
+                }
                 flow.rate.get_rate(now) > weight_ratio * other_rate
-                    && other_rate * flow.delay.value().min(other.delay.value()) > CONGESTED_FRACTION * window_bytes
+                    && other_rate * delay_seconds > CONGESTED_FRACTION * window_bytes
             }
+        })
+    }
+
+    /// Returns whether a larger and much heavier file is active on the link.
+    pub fn is_outweighed(&self, swarm_id: SwarmId, now: Duration) -> bool {
+        let flow = &self.flows[&swarm_id];
+        self.iterate_other_loaded_flows(swarm_id).any(|other| {
+            other.layout.size_bytes() > flow.layout.size_bytes()
+                && self.compute_weight_ratio(flow, other, now) <= MAX_OUTWEIGHED_RATIO
         })
     }
 
     /// Returns the weight of `flow` over that of `other`.
     fn compute_weight_ratio(&self, flow: &Flow, other: &Flow, now: Duration) -> f64 {
+        let is_relayed = |flow: &Flow| matches!(flow.role, UploadRole::Member { is_relayed: true, .. });
         let outweighs = |flow: &Flow, other: &Flow| {
-            other.is_relayed && !flow.is_relayed && flow.demand.class != TrafficClass::Repair
+            is_relayed(other) && !is_relayed(flow) && flow.demand.class != TrafficClass::Repair
         };
-        if outweighs(flow, other) {
+        let ratio = if outweighs(flow, other) {
             UNRELAYED_WEIGHT / flow.class_size
         } else if outweighs(other, flow) {
             other.class_size / UNRELAYED_WEIGHT
@@ -321,7 +366,9 @@ impl LinkScheduler {
                 min_replica_weight,
                 short_replica_bytes,
             )
-        }
+        };
+        let max_ratio = other.get_min_weight_ratio(flow).map_or(f64::INFINITY, f64::recip);
+        ratio.max(flow.get_min_weight_ratio(other).unwrap_or(0.0)).min(max_ratio)
     }
 
     fn iterate_other_loaded_flows(&self, swarm_id: SwarmId) -> impl Iterator<Item = &Flow> {
@@ -377,8 +424,53 @@ mod tests {
     fn relayed_file_gives_way_to_all_but_repairs() {
         for (other_class, expected) in [(TrafficClass::Repair, [false, true]), (TrafficClass::Replica, [true, false])] {
             let mut scheduler = create_scheduler(other_class, CUT_BYTES / 2, [0.05; 2]);
-            scheduler.set_relayed(CUT, true);
+            scheduler.set_role(CUT, UploadRole::Member { neighbour_count: 8, stripe_count: 0, is_relayed: true });
             assert_eq!([CUT, OTHER].map(|id| scheduler.is_paused(id, NOW)), expected, "{other_class:?}");
+        }
+    }
+
+    /// The other file is an only copy that a user fetches at a lower priority. Both have had the same rate.
+    fn create_sharing_scheduler(cut_role: UploadRole, queue_delay_seconds: f64) -> LinkScheduler {
+        let mut scheduler = create_scheduler(TrafficClass::default(), CUT_BYTES / 2, [0.05; 2]);
+        scheduler.set_role(CUT, cut_role);
+        scheduler.set_role(OTHER, UploadRole::OnlyHolder);
+        (0..1000).for_each(|_| scheduler.record_message_delay(true, queue_delay_seconds));
+        scheduler
+    }
+
+    #[test]
+    fn only_copy_outweighs_a_crowd_by_how_little_that_depends_on_the_device() {
+        let to_member =
+            |neighbour_count, stripe_count| UploadRole::Member { neighbour_count, stripe_count, is_relayed: false };
+        for (cut_role, expected_ratio) in [
+            (to_member(20, 0), 8.0),
+            (to_member(20, 3), 2.0),
+            (to_member(1, 4), 0.25),
+            (UploadRole::Holder, 0.25),
+            (UploadRole::OnlyHolder, 0.25),
+        ] {
+            let scheduler = create_sharing_scheduler(cut_role, 0.05);
+            let (cut, other) = (&scheduler.flows[&CUT], &scheduler.flows[&OTHER]);
+            let ratios = [(other, cut), (cut, other)].map(|pair| scheduler.compute_weight_ratio(pair.0, pair.1, NOW));
+            assert_eq!(ratios, [expected_ratio, 1.0 / expected_ratio], "{cut_role:?}");
+        }
+    }
+
+    #[test]
+    fn member_pauses_for_an_only_copy_only_in_the_queue_of_its_own_link() {
+        for (queue_delay_seconds, expected) in [(0.05, [true, false]), (0.0, [false, false])] {
+            let role = UploadRole::Member { neighbour_count: 8, stripe_count: 0, is_relayed: false };
+            let scheduler = create_sharing_scheduler(role, queue_delay_seconds);
+            assert_eq!([CUT, OTHER].map(|id| scheduler.is_paused(id, NOW)), expected, "delay={queue_delay_seconds}");
+        }
+    }
+
+    #[test]
+    fn only_a_larger_file_outweighs_a_download() {
+        for (other_class, expected) in [(TrafficClass::default(), [false, true]), (TrafficClass::Playback, [false; 2])]
+        {
+            let scheduler = create_scheduler(other_class, CUT_BYTES / 2, [0.05; 2]);
+            assert_eq!([CUT, OTHER].map(|id| scheduler.is_outweighed(id, NOW)), expected, "{other_class:?}");
         }
     }
 
