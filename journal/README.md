@@ -20,6 +20,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Devices that accept no connection, and gateways](unreachable-devices.md)
 - [Senders and roles in long transfers](outcome-in-long-transfers.md)
 - [Starved desks, mixed zones and stray members](zone-repair.md)
+- [Fast machines in the wrong zone](fast-machines-in-zones.md)
 - [The main job in the simulator](simulated-full-size.md)
 - [A limit on a source's pieces in flight](source-flight-limit.md)
 - [Stripe relays](stripe-relays.md)

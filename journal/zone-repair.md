@@ -97,5 +97,5 @@ Simulated at 1 Gbit/s with 4 GB and seeds 1000 and 1001, `switches` has 1.04 and
   The importers of a stripe could be ordered by the discounts between their zones, which the clustering now computes, so that siblings supply each other.
 - **Wrong site labels** are unchanged, at 1.37 to 1.52. A link of two node rates carries a copy for the site and one for its travellers. They would have to find their real site by round trips, and visit it.
 - **A stray that keeps up stays,** and costs its switch one copy. In `switches-21x16`, the members of mildly congested switches can remain spread over several zones.
-- **A second transfer** was not measured again, nor were the separate machines.
+- **On separate machines,** the remaining errors began with [fast machines in the wrong zone](fast-machines-in-zones.md).
 - **Seed 1 of `dozen-limited-pairs`** still exceeds its limit. It was not traced.

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from random import Random
 
-from bench.network import UNLIMITED_LINK, Link, Site, Switch
+from bench.network import UNLIMITED_LINK, Link, Site, SitePair, Switch
 from bench.studio.description import OTHER_SHARES, Partition, RateLimits, Sleep, Studio
 from bench.studio.generator import CUT_PRIORITY
 from bench.studio.scale import StudioScale
@@ -175,6 +175,25 @@ def build_distant_fast(scale: StudioScale, rng: Random) -> Studio:
         dataclasses.replace(site, wan=scale.create_link(10), delay_ms=delay_ms)
         for site, delay_ms in zip(studio.sites, delays_ms, strict=True)
     ]
+    return studio
+
+
+def build_segments(scale: StudioScale, rng: Random, is_misplaced: bool = False) -> Studio:
+    """A distant site has two segments of 36, with a path of 5 between them. The sharer, and four of each, have 5.
+
+    If `is_misplaced`, they remember their zones, but two standard ones and up to four fast ones have the wrong one.
+    """
+    links = [scale.create_link(5)] * 4 + [scale.create_link()] * 32
+    studio = Studio([Site(UNLIMITED_LINK, links[:count]) for count in (1, 36, 36)], unawaited_classes=["standard"])
+    studio.site_pairs = [SitePair((0, 1), 65), SitePair((0, 2), 65), SitePair((1, 2), 0, 5 * scale.node_mbit_s)]
+    studio.site_labels, fetchers = dict.fromkeys(range(1, 73), 1), []
+    for nodes in map(studio.list_site_nodes, (1, 2)):
+        studio.classes |= dict.fromkeys(nodes[:4], "fast")
+        fetchers += [*nodes[:4], *rng.sample(nodes[4:], 26)]
+    if is_misplaced:
+        misplaced_nodes = range(rng.randint(1, 4), 7)
+        studio.remembered_zones = dict(enumerate(studio.list_node_sites())) | dict.fromkeys(misplaced_nodes, 2)
+    studio.shares.append(scale.create_share(0, fetchers))
     return studio
 
 
@@ -405,6 +424,8 @@ CASES: dict[str, Case] = {
     "desks": Case(build_desks),
     "desks-nested": Case(partial(build_desks, is_nested=True)),
     "desks-sharer": Case(partial(build_desks, has_sharer=True)),
+    "segments": create_mixed_case(build_segments),
+    "segments-misplaced": create_mixed_case(partial(build_segments, is_misplaced=True)),
     "fast-10x": create_mixed_case(build_mixed_rates),
     "fast-10x-large": create_mixed_case(
         partial(build_mixed_rates, fast_fraction=0.05, site_sizes=(130, 60, 30), awaits_slow=False)

@@ -60,6 +60,8 @@ class Studio:
     shares: list[PlannedShare] = field(default_factory=list)
     # Only the simulator and separate machines apply these.
     site_pairs: list[SitePair] = field(default_factory=list)
+    # By node: its zone from an earlier transfer. Only the simulator applies these.
+    remembered_zones: dict[int, int] = field(default_factory=dict)
     # By node: its configured site. The label of any other node is the index of its site.
     site_labels: dict[int, int] = field(default_factory=dict)
     rate_limits: dict[int, RateLimits] = field(default_factory=dict)

@@ -65,7 +65,7 @@ def build_plan(studio: Studio, seed: int, timeout_s: float) -> Result:
     """Returns the simulator's input, without its environment."""
     fields = dataclasses.asdict(studio)
     names = ("sites", "site_pairs", "site_labels", "rate_limits", "firewalled_nodes", "shares", "sleeps", "kills")
-    return {name: fields[name] for name in (*names, "partitions")} | {
+    return {name: fields[name] for name in (*names, "partitions", "remembered_zones")} | {
         "seed": seed,
         "timeout_s": timeout_s,
         "unawaited_nodes": [

@@ -9,7 +9,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reelswarm_proto::link::FRAME_HEADER_BYTES;
 use reelswarm_proto::swarm::{
-    MAX_IDLE_TIME, PieceHeader, PriorityRanges, Role, Swarm, SwarmAction, SwarmMessage, TICK_INTERVAL, TrafficClass,
+    LearnedLink, MAX_IDLE_TIME, PieceHeader, PriorityRanges, Role, Swarm, SwarmAction, SwarmMessage, TICK_INTERVAL,
+    TrafficClass, ZoneId,
 };
 
 use crate::disk::Disk;
@@ -101,11 +102,14 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn new(plan: &Plan, group: &Arc<Group>, node: usize, rng: &mut StdRng) -> Self {
-        let swarm = Swarm::new(
+        let mut swarm = Swarm::new(
             to_device_id(node),
             Directory { group: group.clone(), node, limits: plan.get_traffic_limits(node) },
             StdRng::from_rng(rng),
         );
+        if let Some(zone) = plan.remembered_zones.get(&node) {
+            swarm.set_learned_link(LearnedLink { zone: ZoneId(*zone), ..LearnedLink::default() });
+        }
         Self {
             node,
             swarm,

@@ -110,6 +110,8 @@ pub struct Environment {
     pub drops_at_uplink: bool,
     /// Whether a full queue also drops short messages, as one that is bounded by delay instead of bytes does.
     pub drops_messages: bool,
+    /// Whether the path between two sites has a queue for each sender, and gives the busy ones equal shares of its rate.
+    pub queues_by_sender: bool,
     /// The fraction of the time in which a node's links pause, and the mean of the exponentially distributed pauses.
     pub pause_fraction: f64,
     pub pause_ms: f64,
@@ -138,6 +140,7 @@ impl Default for Environment {
             buffer_ms: 20.0,
             drops_at_uplink: false,
             drops_messages: false,
+            queues_by_sender: false,
             pause_fraction: 0.0,
             pause_ms: 20.0,
             max_start_delay_ms: 300.0,
@@ -168,6 +171,8 @@ pub struct Plan {
     pub site_labels: BTreeMap<usize, usize>,
     /// By node.
     pub rate_limits: BTreeMap<usize, RateLimits>,
+    /// By node: its zone from an earlier transfer.
+    pub remembered_zones: BTreeMap<usize, u32>,
     /// Nodes that accept no inbound connection.
     pub firewalled_nodes: BTreeSet<usize>,
     /// The simulation ends without waiting for the fetches of these nodes.

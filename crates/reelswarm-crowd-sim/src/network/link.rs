@@ -7,6 +7,7 @@ const MIN_BURST_BYTES: f64 = 16_384.0;
 const MIN_BUFFER_BYTES: f64 = 196_608.0;
 const MIN_SHALLOW_BUFFER_BYTES: f64 = 22_500.0;
 
+#[derive(Clone)]
 pub struct Link {
     pub report: LinkReport,
     pub seconds_per_byte: f64,
@@ -56,5 +57,29 @@ impl Link {
         self.report.carried_bytes += wire_bytes;
         self.report.queued_byte_seconds += wire_bytes as f64 * first_delay_s;
         (first_delay_s, (self.empty_s - now_s).max(0.0))
+    }
+}
+
+/// A path whose senders have one queue together, or one each.
+pub struct SharedLink {
+    pub seconds_per_byte: f64,
+    queues: Vec<Link>,
+}
+
+impl SharedLink {
+    pub fn new(mbit_s: f64, sender_count: usize, environment: &Environment) -> Self {
+        let link = Link::new(mbit_s, environment);
+        let queue_count = if environment.queues_by_sender && mbit_s > 0.0 { sender_count } else { 1 };
+        Self { seconds_per_byte: link.seconds_per_byte, queues: vec![link; queue_count] }
+    }
+
+    /// Returns the queue of `sender_index`, with an equal share of the rate beside the others that are busy.
+    pub fn get_queue(&mut self, sender_index: usize, now_s: f64) -> &mut Link {
+        let own_index = sender_index % self.queues.len();
+        let is_busy = |(index, queue): &(usize, &Link)| *index == own_index || queue.empty_s > now_s;
+        let busy_count = self.queues.iter().enumerate().filter(is_busy).count();
+        let queue = &mut self.queues[own_index];
+        queue.seconds_per_byte = self.seconds_per_byte * busy_count as f64;
+        queue
     }
 }

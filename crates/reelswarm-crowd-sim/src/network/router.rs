@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::link::Link;
+use super::link::{Link, SharedLink};
 use super::packet::{Hop, Packet, PacketKind};
 use super::switches::Switches;
 use crate::group::Group;
@@ -27,7 +27,7 @@ const MIN_RECOVERABLE_SEGMENT_COUNT: usize = 4;
 
 /// The path from this site to one site.
 struct Path {
-    link: Link,
+    link: SharedLink,
     delay_s: f64,
     loss_probability: f64,
     /// The times in which one of the two sites is cut off.
@@ -64,7 +64,7 @@ impl Router {
                         .filter(|partition| [site_index, index].contains(&partition.0))
                         .map(|(_, start_s, duration_s)| *start_s..start_s + duration_s)
                         .collect(),
-                    link: Link::new(pair.mbit_s, &plan.environment),
+                    link: SharedLink::new(pair.mbit_s, site.node_links.len(), &plan.environment),
                     delay_s: pair.round_trip_ms / 2e3,
                     loss_probability: pair.loss_percent / 100.0,
                 }
@@ -163,7 +163,7 @@ impl Router {
                 Hop::Uplink => &mut self.node_links[source - self.first_node][0],
                 Hop::SwitchUplink(depth) => self.switches.get_uplink(source, depth),
                 Hop::SiteUplink => &mut self.site_links[0],
-                Hop::SitePair => &mut self.paths[destination_site].link,
+                Hop::SitePair => self.paths[destination_site].link.get_queue(source - self.first_node, now_s),
                 Hop::SiteDownlink => &mut self.site_links[1],
                 Hop::SwitchDownlink(depth) => self.switches.get_downlink(destination, depth),
                 Hop::Downlink => &mut self.node_links[destination - self.first_node][1],

@@ -169,9 +169,9 @@ impl Coordinator {
         report: Option<Report>,
         context: &mut Context<'_>,
     ) {
-        let zone = report.as_ref().map(|report| report.profile.zone);
+        let profile = report.as_ref().map(|report| report.profile);
         if let Some(roster) = self.roster.as_mut().filter(|_| !self.fetchers.is_empty())
-            && roster.renew_lease(device, stripe, neighbour_count, zone, &self.roles, context)
+            && roster.renew_lease(device, stripe, neighbour_count, profile, &self.roles, context)
             && let Some(report) = report
         {
             self.learner.record_report(device, &report.paths);

@@ -35,6 +35,7 @@ mod piece_set;
 mod priority_ranges;
 mod probe_planner;
 mod profile;
+mod rate_classes;
 mod reader_requests;
 mod relay_roster;
 mod rendezvous;

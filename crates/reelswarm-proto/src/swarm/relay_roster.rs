@@ -12,7 +12,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use super::Context;
 use super::message::{Recruitment, SwarmMessage};
 use super::piece_set::STRIPE_COUNT;
-use super::profile::{Profile, ZoneId};
+use super::profile::{Profile, RateLevel, ZoneId};
 use super::site_roles::SiteRoles;
 use crate::version::Appended;
 
@@ -33,6 +33,7 @@ struct Relay {
     stripe: u8,
     /// `None` until it has reported one.
     zone: Option<ZoneId>,
+    proven_rate: RateLevel,
     expiry_time: Duration,
 }
 
@@ -62,7 +63,10 @@ impl RelayRoster {
 
     pub fn iterate_profiles(&self) -> impl Iterator<Item = (DeviceId, Profile)> {
         self.relays.iter().filter_map(|(device, relay)| {
-            Some((*device, Profile { zone: relay.zone?, is_relay: true, ..Profile::UNKNOWN }))
+            Some((
+                *device,
+                Profile { zone: relay.zone?, proven_rate: relay.proven_rate, is_relay: true, ..Profile::UNKNOWN },
+            ))
         })
     }
 
@@ -103,7 +107,10 @@ impl RelayRoster {
         for device in candidates.sample(context.rng, target_count - self.relays.len()) {
             let count_relays = |stripe: &u8| self.relays.values().filter(|relay| relay.stripe == *stripe).count();
             let stripe = (0..STRIPE_COUNT as u8).min_by_key(count_relays).expect("there are stripes");
-            self.relays.insert(device, Relay { stripe, zone: None, expiry_time: now + ANSWER_TIMEOUT });
+            self.relays.insert(
+                device,
+                Relay { stripe, zone: None, proven_rate: RateLevel(0), expiry_time: now + ANSWER_TIMEOUT },
+            );
             self.retry_times.insert(device, now + RETRY_DELAY);
             // In a site with several zones, the answer tells from which one the neighbours come.
             let count = if roles.has_zones() { 0 } else { MAX_INTRODUCTION_COUNT };
@@ -117,14 +124,16 @@ impl RelayRoster {
         device: DeviceId,
         stripe: u8,
         neighbour_count: u8,
-        reported_zone: Option<ZoneId>,
+        reported_profile: Option<Profile>,
         roles: &SiteRoles,
         context: &mut Context<'_>,
     ) -> bool {
         let is_recruited = self.relays.contains_key(&device) || self.retry_times.contains_key(&device);
         if is_recruited {
-            let zone = self.relays.get(&device).and_then(|relay| relay.zone).or(reported_zone);
-            self.relays.insert(device, Relay { stripe, zone, expiry_time: context.now + LEASE_DURATION });
+            let zone =
+                self.relays.get(&device).and_then(|relay| relay.zone).or(reported_profile.map(|profile| profile.zone));
+            let proven_rate = reported_profile.unwrap_or(Profile::UNKNOWN).proven_rate;
+            self.relays.insert(device, Relay { stripe, zone, proven_rate, expiry_time: context.now + LEASE_DURATION });
             let profile = Profile { zone: zone.unwrap_or(ZoneId::REST), ..Profile::UNKNOWN };
             let count = usize::from(neighbour_count).min(MAX_INTRODUCTION_COUNT);
             self.send_recruitment(device, roles.sample_neighbours(device, profile, count, context.rng), context);

@@ -15,6 +15,7 @@ use super::pace::MIN_RELATIVE_RATE;
 use super::path_graph::{Clustering, Mean, Path, find_quantile};
 use super::probe_planner::plan_probes;
 use super::profile::{DevicePrefix, PathSample, Profile, ZoneId, get_prefix};
+use super::rate_classes::RateClasses;
 
 /// Further samples of one report are ignored.
 pub const MAX_SAMPLE_COUNT: usize = 48;
@@ -24,6 +25,8 @@ const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 const MIN_REPORT_COUNT: usize = 4;
 /// A path counts until its receiver has sent this many reports without it.
 const MAX_PATH_AGE: u8 = 5;
+/// It also ends once its receiver's mean latency has grown by this much. A path from before the congestion would look near.
+const MAX_LATENCY_GROWTH: f32 = 1.0;
 /// A path has a weight of 1 with this many pieces. Successive pieces meet the same queues, so more count by their root.
 const UNIT_WEIGHT_PIECES: f32 = 3.0;
 const MAX_PATH_WEIGHT: f32 = 4.0;
@@ -40,13 +43,15 @@ const SETTLING_TIME: Duration = Duration::from_secs(6);
 /// A zone with this many nodes has settled at once. A right merge saves one copy, and a wrong one costs one for every few nodes.
 const LARGE_ZONE_SIZE: usize = 8;
 
-/// A settled node stays in its zone while its rate is near this quantile of the site.
+/// A settled node stays in its zone while its rate is near this quantile of its class in the site.
 const USUAL_RATE_QUANTILE: f32 = 0.6;
 
 struct PathRecord {
     latency: f32,
     piece_count: f32,
     age: u8,
+    /// The mean of the report with its latest sample.
+    usual_latency: f32,
 }
 
 #[derive(Default)]
@@ -85,13 +90,22 @@ impl ZoneLearner {
         }
         self.report_count += 1;
         let paths = &mut self.records.entry(receiver).or_default().paths;
+        let mut mean = Mean::default();
+        samples.iter().for_each(|sample| mean.add_sample(sample.get_log_latency(), sample.piece_count.into()));
+        let usual_latency = mean.get_value().unwrap_or(0.0);
         paths.retain(|_, path| {
             (path.piece_count, path.age) = (path.piece_count.min(UNIT_WEIGHT_PIECES), path.age + 1);
-            path.age <= MAX_PATH_AGE
+            path.age <= MAX_PATH_AGE && usual_latency < path.usual_latency + MAX_LATENCY_GROWTH
         });
         for sample in samples.iter().take(MAX_SAMPLE_COUNT).filter(|sample| sample.piece_count > 0) {
-            let path = paths.entry(sample.sender).or_insert(PathRecord { latency: 0.0, piece_count: 0.0, age: 0 });
+            let path = paths.entry(sample.sender).or_insert(PathRecord {
+                latency: 0.0,
+                piece_count: 0.0,
+                age: 0,
+                usual_latency,
+            });
             (path.piece_count, path.age) = (path.piece_count + f32::from(sample.piece_count), 0);
+            path.usual_latency = usual_latency;
             let fraction = f32::from(sample.piece_count) / path.piece_count;
             path.latency = ((1.0 - fraction) * path.latency.exp2() + fraction * sample.get_log_latency().exp2()).log2();
         }
@@ -116,7 +130,10 @@ impl ZoneLearner {
         self.records.retain(|device, _| nodes.contains_key(device));
         let (devices, zones): (Vec<DeviceId>, _) =
             nodes.iter().map(|(device, profile)| (*device, profile.zone)).unzip();
-        let clustering = Clustering::new(zones, self.list_paths(nodes));
+        let (profiles, mut paths) = (Vec::from_iter(nodes.values().copied()), self.list_paths(nodes));
+        let classes = RateClasses::new(&profiles);
+        classes.normalize_latencies(&mut paths);
+        let clustering = Clustering::new(zones, paths);
         // A wrong zone shows only after seconds, when the probes have already backed off.
         for (device, record) in self.records.iter_mut().filter(|(_, record)| !record.has_been_behind) {
             if nodes[device].is_behind {
@@ -146,18 +163,20 @@ impl ZoneLearner {
         }
         list_strangers(&clustering).into_iter().for_each(|node| new_zones[node] = ZoneId::REST);
         // Most wrong moves are of nodes that have nothing to gain.
-        let mut rates = Vec::from_iter(self.records.values().filter_map(|record| record.download_rate));
-        let min_rate = find_quantile(&mut rates, USUAL_RATE_QUANTILE).map(|rate| MIN_RELATIVE_RATE as f32 * rate);
-        for (node, (device, profile)) in
-            nodes.iter().enumerate().filter(|(_, (_, profile))| profile.zone != ZoneId::REST)
-        {
-            if is_content(node)
-                && !profile.is_behind
-                && self.records.get(device).and_then(|record| record.download_rate) > min_rate
+        let get_rate = |node: usize| self.records.get(&devices[node]).and_then(|record| record.download_rate);
+        let min_rates = [false, true].map(|is_fast| {
+            let mut rates = Vec::from_iter(
+                (0..devices.len()).filter(|node| classes.is_fast[*node] == is_fast).filter_map(get_rate),
+            );
+            find_quantile(&mut rates, USUAL_RATE_QUANTILE).map(|rate| MIN_RELATIVE_RATE as f32 * rate)
+        });
+        for (node, profile) in profiles.iter().enumerate().filter(|(_, profile)| profile.zone != ZoneId::REST) {
+            if is_content(node) && !profile.is_behind && get_rate(node) > min_rates[usize::from(classes.is_fast[node])]
             {
                 new_zones[node] = profile.zone;
             }
         }
+        classes.list_misplaced_nodes(&clustering.paths).into_iter().for_each(|(node, zone)| new_zones[node] = zone);
         let moves =
             Vec::from_iter(devices.into_iter().zip(new_zones).filter(|(device, zone)| nodes[device].zone != *zone));
         // Latencies from before and after a move differ, which would look like a further bottleneck.
@@ -263,6 +282,7 @@ mod tests {
     use rand::seq::IteratorRandom;
 
     use super::*;
+    use crate::swarm::profile::RateLevel;
 
     const SEED_COUNT: u64 = 10;
 
@@ -271,15 +291,15 @@ mod tests {
     }
 
     fn learn_zones(zones: Vec<ZoneId>, seed: u64, compute_latency: impl Fn(usize, usize) -> f64) -> Vec<ZoneId> {
-        run_rounds(zones, Profile { is_starved: true, ..Profile::UNKNOWN }, seed, compute_latency)
+        run_rounds(zones, |_| Profile { is_starved: true, ..Profile::UNKNOWN }, seed, compute_latency)
     }
 
     /// Runs eight rounds. In each, a node gets pieces from its probes and from 12 random nodes of its zone. Every
-    /// second node is an importer, with two further senders anywhere.
+    /// second node is an importer, with two further senders anywhere. Nodes with a proven rate all exchange pieces.
     /// `compute_latency` takes the receiver and the sender, and each sample is up to 1.7 times higher or lower.
     fn run_rounds(
         mut zones: Vec<ZoneId>,
-        profile: Profile,
+        get_profile: impl Fn(usize) -> Profile,
         seed: u64,
         compute_latency: impl Fn(usize, usize) -> f64,
     ) -> Vec<ZoneId> {
@@ -291,6 +311,8 @@ mod tests {
                 let members = (0..zones.len()).filter(|node| *node != receiver && zones[*node] == zones[receiver]);
                 let mut senders = members.sample(&mut rng, 12);
                 senders.extend((0..zones.len()).filter(|_| receiver % 2 == 0).sample(&mut rng, 2));
+                let is_fast = |node: usize| get_profile(node).proven_rate > RateLevel(0);
+                senders.extend((0..zones.len()).filter(|node| is_fast(receiver) && is_fast(*node)));
                 senders.extend(probes.iter().filter(|ends| ends.contains(&receiver)).map(|[a, b]| a + b - receiver));
                 let samples = Vec::from_iter(senders.into_iter().map(|sender| PathSample {
                     sender: get_prefix(to_device(sender)),
@@ -299,7 +321,7 @@ mod tests {
                 }));
                 learner.record_report(to_device(receiver), &samples);
             }
-            let create_profile = |node: usize| Profile { zone: zones[node], ..profile };
+            let create_profile = |node: usize| Profile { zone: zones[node], ..get_profile(node) };
             let profiles = nodes.iter().map(|(device, node)| (*device, create_profile(*node))).collect();
             let round = learner.run_round(&profiles, &mut rng, now);
             round.moves.into_iter().for_each(|(device, zone)| zones[nodes[&device]] = zone);
@@ -340,7 +362,7 @@ mod tests {
     fn zone_of_four_switches_is_split_although_its_nodes_keep_up() {
         for seed in 0..SEED_COUNT {
             let compute_latency = |receiver: usize, sender: usize| if receiver / 10 == sender / 10 { 1.0 } else { 8.0 };
-            let zones = run_rounds(vec![ZoneId(7); 40], Profile::UNKNOWN, seed, compute_latency);
+            let zones = run_rounds(vec![ZoneId(7); 40], |_| Profile::UNKNOWN, seed, compute_latency);
             let is_mixed = |node: usize| (0..40).any(|other| other / 10 != node / 10 && zones[other] == zones[node]);
             assert!((0..40).all(|node| zones[node] == ZoneId::REST || !is_mixed(node)), "seed={seed} zones={zones:?}");
         }
@@ -364,6 +386,37 @@ mod tests {
         let mut zones = Vec::from_iter((0..48).map(|node| [ZoneId(1), ZoneId(2), ZoneId::REST][get_switch(node)]));
         (zones[0], zones[47]) = (ZoneId(2), ZoneId(1));
         check_zones(&zones, get_switch);
+    }
+
+    /// The latencies are those of separate machines, in units of 30 ms.
+    #[test]
+    fn fast_machines_leave_the_zone_of_another_switch() {
+        let (get_switch, is_fast) = (|node: usize| node as u32 / 30, |node: usize| node % 30 < 4);
+        let get_profile = |node| match is_fast(node) {
+            true => Profile { proven_rate: RateLevel(125), ..Profile::UNKNOWN },
+            false => Profile { possible_rate: RateLevel(108), ..Profile::UNKNOWN },
+        };
+        let compute_latency = |receiver, sender| {
+            let fast_count = usize::from(is_fast(receiver)) + usize::from(is_fast(sender));
+            [[9.0, 5.0, 1.0], [13.0, 11.0, 10.0]][usize::from(get_switch(receiver) != get_switch(sender))][fast_count]
+        };
+        let expected = Vec::from_iter((0..60).map(|node| ZoneId(1 + get_switch(node))));
+        for (seed, misplaced_count) in (0..SEED_COUNT).zip([1, 4].repeat(5)) {
+            let mut zones = expected.clone();
+            zones[..misplaced_count].fill(ZoneId(2));
+            assert_eq!(run_rounds(zones, get_profile, seed, compute_latency), expected, "seed={seed}");
+        }
+    }
+
+    #[test]
+    fn path_from_before_the_congestion_is_forgotten() {
+        for (latency_level, expected_count) in [(84, 2), (96, 1)] {
+            let mut learner = ZoneLearner::default();
+            for (sender, latency_level) in [([1; 4], 80), ([2; 4], latency_level)] {
+                learner.record_report(to_device(0), &[PathSample { sender, latency_level, piece_count: 8 }]);
+            }
+            assert_eq!(learner.records[&to_device(0)].paths.len(), expected_count, "latency_level={latency_level}");
+        }
     }
 
     #[test]
