@@ -55,7 +55,7 @@ python3 -m bench.studio.simulate SIMULATOR segments segments-misplaced --size-mb
   "segment_bytes": 59948, "uses_bbr": true, "lan_round_trip_ms": 2, "drops_at_uplink": true, "drops_messages": true, "pause_fraction": 0.01, "commit_delay_ms": 300}'
 ```
 
-With 50 ms, the announcements of fast importers are lost, and they expire at the coordinator. Real machines did not show that. The first four rows below predate this calibration. Means of eight seeds vary by about 0.04.
+With 50 ms, the announcements of fast importers are lost, and they expire at the coordinator. Real machines did not show that. The first three rows below and the fifth predate this calibration. Means of eight seeds vary by about 0.04.
 
 | Change | `segments-misplaced`, mean: before; after | Kept |
 |---|---|---|
@@ -90,9 +90,9 @@ Real daemons ran alternately on six cores of a busy host, which were 44 to 93% b
 | `flat-sites` | 1.14, 1.19, 1.15 | **1.21**, 1.21, 1.15 |
 | `switches` at 7 Mbit/s with 28 MB | 1.19, 1.22 | **1.25**, 1.21 |
 | `desks`, the same: the desks; the others | 1.38; 1.31 | 1.34; 1.10 |
-| `fast-10x`, the fast machines | 1.37 | **1.51** |
+| `fast-10x`, the fast machines | 1.37, 1.45, 1.27 | **1.51**, 1.37, **1.39** |
 
-So few runs cannot tell these differences from noise.
+So few runs cannot tell these differences from noise. Twelve simulated seeds of `fast-10x` have a mean of 1.45 before and 1.44 now.
 
 ## What remains
 

@@ -91,13 +91,13 @@ So remembered zones were worse than new ones. That trial ended before the slow d
 
 - **The standard class has a tail of 12 s.** The last of the 296 machines that lost under 15% of their processor time had 1.15. The median is 1.09 in seven of eight segments, and the median relay sent only 0.08 copies.
 - **The last fast machines became slower.** The 20 in the sharer's site had 1.13 to 1.25, but the 16 elsewhere 1.33 to 2.02, where they had had at most 1.56. Those of the slowest site named `switch_uplink` half of the time, and
-  its segments received five copies each instead of under two. Their path has exactly the rate of one fast machine, so each further copy in their 40 s delays them. The likely cause is that the new rules separate two segments later. It was not traced.
+  its segments received five copies each instead of under two. Their path has exactly the rate of one fast machine, so each further copy in their 40 s delays them. I guessed that the new rules separate two segments later, but [fast machines were in the wrong zone](fast-machines-in-zones.md).
 - **Slow disks now write at their limit,** and have their last piece at 1.00. The read-back ends 49 s later.
 - **A small share of a fast machine that fetched the cut** needed 94 s to be `saved`. It was not traced.
 
 ## What to do next
 
-1. Find why two segments of a site now exchange five copies, and why remembered zones are worse than new ones.
+1. Place the [machines that have no zone](fast-machines-in-zones.md#what-remains) in a second transfer.
 2. Let the read-back of a slow disk start sooner and keep up.
 3. Give a save a fixed part of the uplink of a sharer that fetches the cut.
 4. Repeat the flat run, and the gigabit machines with disks of 250 to 2,000 MB/s.
