@@ -17,7 +17,7 @@ MAX_VALUES: dict[str, dict[str, float]] = {
     "dozen-working-day": {"p50_ratio": 1.14, "max_ratio": 1.2},
     "dozen-slow-machines": {"p50_ratio": 1.16, "max_ratio": 1.2},
     "dozen-killed": {"p50_ratio": 1.15, "max_ratio": 1.2},
-    "dozen-limited-pairs": {"p50_ratio": 1.22},
+    "dozen-limited-pairs": {"p50_ratio": 1.22, "max_ratio": 1.7},
     "ethernet-lossy": {"p50_ratio": 1.18, "max_ratio": 1.32},
     "ethernet-single-lossy": {"p50_ratio": 1.3},
     "small-uneven": {"p50_ratio": 1.15, "max_ratio": 1.45},
@@ -53,11 +53,6 @@ def simulate_limited_pairs(seed: int) -> float:
     result = run_scenario(arguments, "dozen-limited-pairs", seed)
     assert result["incomplete_count"] == 0
     return float(result["max_ratio"])
-
-
-@pytest.mark.xfail(strict=True, reason="a known issue of the README")
-def test_last_fetcher_beside_limited_pairs_completes_within_its_ratio() -> None:
-    assert simulate_limited_pairs(SEED) <= 1.7
 
 
 def test_last_fetcher_beside_limited_pairs_completes_within_its_mean_ratio() -> None:

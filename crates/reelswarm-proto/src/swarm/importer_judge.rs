@@ -19,8 +19,19 @@ const JUDGEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// The first limit on a rate is short, since the source may have been slow for a moment.
 const FIRST_RATE_LIMIT_DURATION: Duration = Duration::from_secs(20);
 const RATE_LIMIT_GROWTH: u32 = 8;
-/// Each penalty divides a member's weight by this for the rest of the fetch.
+/// Each penalty divides a member's weight by this.
 const PENALTY_DIVISOR: u8 = 3;
+/// One penalty is revoked each time that an importer has kept up with its remaining stripes for this long. Their supplier
+/// may have been the slow one, and a small site needs the paths of all its members.
+const RECOVERY_DURATION: Duration = Duration::from_secs(10);
+
+/// For a member whose stripes have lagged.
+#[derive(Default)]
+struct Penalties {
+    count: u32,
+    /// When `count` falls, if the member is an importer until then.
+    recovery_time: Duration,
+}
 
 /// For a member whose rate has not served its group.
 #[derive(Default)]
@@ -33,8 +44,7 @@ struct RateLimit {
 
 #[derive(Default)]
 pub struct ImporterJudge {
-    /// The highest weight of each member whose stripes have lagged.
-    weight_limits: BTreeMap<DeviceId, u8>,
+    penalties: BTreeMap<DeviceId, Penalties>,
     rate_limits: BTreeMap<DeviceId, RateLimit>,
     /// By importer, when its stripes are judged next.
     judgement_times: BTreeMap<DeviceId, Duration>,
@@ -43,7 +53,10 @@ pub struct ImporterJudge {
 impl ImporterJudge {
     /// Returns what `device` has announced, within the limits that it has earned.
     pub fn limit_member(&self, device: DeviceId, mut member: Member) -> Member {
-        member.import_weight = member.import_weight.min(self.weight_limits.get(&device).copied().unwrap_or(u8::MAX));
+        if let Some(penalties) = self.penalties.get(&device) {
+            let max_weight = MAX_IMPORT_WEIGHT / PENALTY_DIVISOR.saturating_pow(penalties.count);
+            member.import_weight = member.import_weight.min(max_weight.max(1));
+        }
         if let Some(rate) = self.rate_limits.get(&device).and_then(|limit| limit.rate) {
             member.profile.proven_rate = member.profile.proven_rate.min(rate);
         }
@@ -55,9 +68,13 @@ impl ImporterJudge {
     pub fn judge_importers(&mut self, roles: &mut SiteRoles, now: Duration) {
         let importers = BTreeSet::from_iter(roles.iterate_importers());
         self.judgement_times.retain(|device, _| importers.contains(device));
+        for (_, penalties) in self.penalties.iter_mut().filter(|(device, _)| !self.judgement_times.contains_key(device))
+        {
+            penalties.recovery_time = now + RECOVERY_DURATION;
+        }
         // A member that has failed with one stripe gets no further trial with all of them.
         for (device, limit) in &mut self.rate_limits {
-            limit.rate.take_if(|_| now >= limit.end_time && !self.weight_limits.contains_key(device));
+            limit.rate.take_if(|_| now >= limit.end_time && !self.penalties.contains_key(device));
         }
         for device in importers {
             let (duties, time) =
@@ -85,9 +102,15 @@ impl ImporterJudge {
             self.judgement_times
                 .insert(device, now + if has_failed || is_excused { TRIAL_DURATION } else { JUDGEMENT_INTERVAL });
             if has_failed {
-                let limit = self.weight_limits.entry(device).or_insert(MAX_IMPORT_WEIGHT);
-                *limit = (*limit / PENALTY_DIVISOR).max(1);
+                let penalties = self.penalties.entry(device).or_default();
+                *penalties = Penalties { count: penalties.count + 1, recovery_time: now + RECOVERY_DURATION };
                 roles.insert_member(device, self.limit_member(device, member));
+            } else if !is_excused
+                && let Some(penalties) = self.penalties.get_mut(&device).filter(|other| now >= other.recovery_time)
+            {
+                // Its next announcement raises its weight.
+                *penalties =
+                    Penalties { count: penalties.count.saturating_sub(1), recovery_time: now + RECOVERY_DURATION };
             }
         }
     }
@@ -140,6 +163,36 @@ mod tests {
                 roles.assign_importers();
             }
             assert_eq!(roles.site_importers()[3] == Some(importer), expected, "witness_count={witness_count}");
+        }
+    }
+
+    #[test]
+    fn importer_recovers_from_a_penalty_only_by_keeping_up_with_other_stripes() {
+        for (member_count, expected_counts) in [(2, [2, 2, 4]), (12, [0, 0, 0])] {
+            let mut roles = create_roles(vec![create_member(0, 100); member_count]);
+            let mut judge = ImporterJudge::default();
+            let importer = roles.site_importers()[3].unwrap();
+            let stripes = roles.get_duties(importer).site_stripes;
+            let mut count_stripes = |now: Duration, lagging_stripes: Stripes| {
+                for _ in 0..2 {
+                    for device in Vec::from_iter(roles.members().keys().copied()) {
+                        let member = Member { lagging_stripes, ..create_member(0, 100) };
+                        roles.insert_member(device, judge.limit_member(device, member));
+                    }
+                    judge.judge_importers(&mut roles, now);
+                    roles.assign_importers();
+                }
+                roles.get_duties(importer).site_stripes.iterate_indexes().count()
+            };
+            count_stripes(Duration::ZERO, stripes);
+            let counts = [
+                count_stripes(TRIAL_DURATION, stripes),
+                count_stripes(TRIAL_DURATION + RECOVERY_DURATION - JUDGEMENT_INTERVAL, Stripes::NONE),
+                count_stripes(TRIAL_DURATION + RECOVERY_DURATION, Stripes::NONE),
+            ];
+            assert_eq!(counts, expected_counts, "member_count={member_count}");
+            let weight = judge.limit_member(importer, create_member(0, 100)).import_weight;
+            assert_eq!(weight == 100, member_count == 2, "member_count={member_count} weight={weight}");
         }
     }
 }
