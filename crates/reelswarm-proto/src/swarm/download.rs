@@ -14,7 +14,7 @@ use super::peer_table::{PeerMask, PeerTotals};
 use super::piece_picker::Candidates;
 use super::piece_set::Stripes;
 use super::sender_choice::SenderLatency;
-use super::window::Route;
+use super::window::{Route, compute_timeout};
 
 /// One slow lane among many must not stop its peer. The claims of a frozen peer all become late.
 const CLAIMS_PER_LATE_CLAIM: usize = 2;
@@ -28,6 +28,8 @@ const IDLE_ROUND_TRIPS: f64 = 4.0;
 const MIN_RELAY_RECEIVER_COUNT: usize = 3;
 /// On a VPN, each offer takes a round trip to replace a declined one, so a window that fits the path is rarely full.
 const REMOTE_WINDOW_FACTOR: usize = 2;
+/// The end of a fetch is this part of its pieces.
+const FINAL_PIECE_DIVISOR: u32 = 100;
 
 impl Exchange {
     /// Returns whether the piece is needed. If so, the driver verifies it and reports the result.
@@ -192,6 +194,7 @@ impl Exchange {
     }
 
     pub fn expire_claims(&mut self, context: &mut Context<'_>) {
+        let final_latency_seconds = self.update_final_latency(context);
         let mut late_indexes = Vec::new();
         for peer in self.peers.iter_mut().filter(|peer| !peer.claims.is_empty()) {
             let window = context.downlink.get_window(peer.get_route(self.is_source));
@@ -202,6 +205,9 @@ impl Exchange {
                 (false, _) => context.links.get_link(peer.id).round_trip_seconds(),
             };
             let mut timeout = window.compute_timeout(round_trip_seconds);
+            if let Some(latency_seconds) = final_latency_seconds.filter(|_| !peer.is_same_site) {
+                timeout = timeout.min(compute_timeout(latency_seconds, round_trip_seconds));
+            }
             // The link is idle, so a piece that later ones have overtaken waits for a retransmission.
             let idle_seconds = MIN_IDLE_SECONDS + IDLE_ROUND_TRIPS * round_trip_seconds;
             if !peer.is_same_site
@@ -216,6 +222,16 @@ impl Exchange {
             }
         }
         late_indexes.into_iter().for_each(|index| self.release_claim(index));
+    }
+
+    /// Once the last pieces are all claimed, returns the latency of imports before them. Only the slowest paths deliver by
+    /// then, so the present latency grows about as fast as the age of their claims, which would never become late.
+    fn update_final_latency(&mut self, context: &Context<'_>) -> Option<f64> {
+        if self.picker.missing_count() > self.layout.piece_count() / FINAL_PIECE_DIVISOR {
+            self.steady_latency_seconds = Some(context.downlink.get_window(Route::Import).get_usual_latency_seconds());
+            return None;
+        }
+        self.steady_latency_seconds.filter(|_| !self.picker.has_claimable_piece() && !self.is_partial())
     }
 
     /// Makes the piece claimable again, and asks the peers that have it for new offers.

@@ -76,6 +76,8 @@ pub struct Exchange {
     /// The policy that was last applied to all peers.
     pub interest_policy: Option<InterestPolicy>,
     pub picker: PiecePicker,
+    /// Of its imports, at the latest tick before the end of the fetch.
+    pub steady_latency_seconds: Option<f64>,
     pub router: StripeRouter,
     /// `None` on a fetcher.
     pub sent_pieces: Option<SentPieces>,
@@ -140,6 +142,7 @@ impl Exchange {
             peers: PeerTable::new(is_source),
             interest_policy: None,
             picker: PiecePicker::new(layout.piece_count()),
+            steady_latency_seconds: None,
             router: StripeRouter::new(layout, is_source),
             sent_pieces: is_source.then(|| SentPieces::new(layout.piece_count())),
             bottleneck: BottleneckMeter::default(),

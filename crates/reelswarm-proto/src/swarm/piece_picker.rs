@@ -109,6 +109,10 @@ impl PiecePicker {
         index < self.piece_count && !self.covered_pieces.contains(index)
     }
 
+    pub fn has_claimable_piece(&self) -> bool {
+        self.covered_pieces.len() < self.piece_count
+    }
+
     /// Returns the missing piece that is needed first.
     pub fn find_next_piece(&self) -> Option<u32> {
         let urgent_index = self.iterate_urgent_ranges().next().map(|indexes| indexes.start);

@@ -108,7 +108,7 @@ impl Window {
     }
 
     pub fn compute_timeout(&self, round_trip_seconds: f64) -> Duration {
-        Duration::from_secs_f64((TIMEOUT_FACTOR * (self.latency.value() + round_trip_seconds)).max(MIN_TIMEOUT_SECONDS))
+        compute_timeout(self.latency.value(), round_trip_seconds)
     }
 
     /// Returns how long a piece may occupy the window without indicating a slow peer.
@@ -145,6 +145,10 @@ impl Window {
         };
         (min_bytes * (min_fraction + (1.0 - min_fraction) * headrooms[0])).max(self.transit.get_rate(now) + queue_bytes)
     }
+}
+
+pub fn compute_timeout(latency_seconds: f64, round_trip_seconds: f64) -> Duration {
+    Duration::from_secs_f64((TIMEOUT_FACTOR * (latency_seconds + round_trip_seconds)).max(MIN_TIMEOUT_SECONDS))
 }
 
 fn compute_base_bytes(piece_bytes: f64) -> f64 {
