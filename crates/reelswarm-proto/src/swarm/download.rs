@@ -14,6 +14,7 @@ use super::peer_table::{PeerMask, PeerTotals};
 use super::piece_picker::Candidates;
 use super::piece_set::Stripes;
 use super::sender_choice::SenderLatency;
+use super::source_queue::confirms_pieces;
 use super::window::{Route, compute_timeout};
 
 /// One slow lane among many must not stop its peer. The claims of a frozen peer all become late.
@@ -64,8 +65,8 @@ impl Exchange {
         let (delay, latency_seconds) = (link.record_arrival(header.send_time, now), (now - claim.time).as_secs_f64());
         peer.piece_delay = Some(delay);
         peer.latency = Some(SenderLatency::add_sample(peer.latency, latency_seconds, now));
-        // The sender learns its rate from these reports, which would otherwise wait for the next message.
-        if !self.capacity.has_sufficient_samples() {
+        // The sender learns its rate from these reports, and a source its queue. They would otherwise wait for the next message.
+        if !self.capacity.has_sufficient_samples() || (peer.is_source && confirms_pieces(peer.sent_interest.demand)) {
             peer.pending_update.queueing_ms = Some(0);
         }
         link.record_round_trip(latency_seconds);

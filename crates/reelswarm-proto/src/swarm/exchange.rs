@@ -26,6 +26,7 @@ use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::profile::Profile;
 use super::sender_choice::ZoneLatencies;
 use super::sent_pieces::SentPieces;
+use super::source_queue::SourceQueue;
 use super::stripe_router::StripeRouter;
 use super::supply::Supply;
 use super::traffic_class::Demand;
@@ -81,6 +82,7 @@ pub struct Exchange {
     pub router: StripeRouter,
     /// `None` on a fetcher.
     pub sent_pieces: Option<SentPieces>,
+    pub source_queue: SourceQueue,
     pub bottleneck: BottleneckMeter,
     /// Of this device's own download.
     pub demand: Demand,
@@ -145,6 +147,7 @@ impl Exchange {
             steady_latency_seconds: None,
             router: StripeRouter::new(layout, is_source),
             sent_pieces: is_source.then(|| SentPieces::new(layout.piece_count())),
+            source_queue: SourceQueue::default(),
             bottleneck: BottleneckMeter::default(),
             demand: Demand::default(),
             mesh_stripes,
@@ -316,6 +319,7 @@ impl Exchange {
         }
         if let Some(delay) = update.queueing_ms.map(convert_delay) {
             context.record_piece_delay(Direction::Up, self.swarm_id, peer, delay);
+            self.source_queue.record_confirmation(peer.id, context.now);
             // At least one piece has arrived, and each piece that carried an offer has an answer.
             let arrival_count = update.answers.len().max(1).min(peer.unconfirmed_times.len());
             for claim_time in peer.unconfirmed_times.drain(..arrival_count) {
@@ -398,6 +402,7 @@ impl Exchange {
         self.detect_slow_uplink(context);
         self.expire_claims(context);
         self.update_demands(context);
+        self.update_source_queue(context);
         self.update_routes(context);
         self.close_idle_peers(context);
         self.send_lacking_pieces(context);

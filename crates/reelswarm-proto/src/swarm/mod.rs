@@ -43,6 +43,7 @@ mod reporter;
 mod sender_choice;
 mod sent_pieces;
 mod site_roles;
+mod source_queue;
 mod standing;
 mod stripe_monitor;
 mod stripe_relay;

@@ -15,7 +15,7 @@ const PROPAGATION_TIME: Duration = Duration::from_millis(600);
 const DUPLICATES_PER_FIRST_COPY: f64 = 0.1;
 const MAX_DUPLICATE_BURST: f64 = 16.0;
 /// A crowd has at least 2 to the power of this many fetchers.
-const MIN_CROWD_EXPONENT: u8 = 3;
+pub const MIN_CROWD_EXPONENT: u8 = 3;
 
 pub struct SentPieces {
     /// The pieces that were suggested within `PROPAGATION_TIME`, and when each leaves that set.

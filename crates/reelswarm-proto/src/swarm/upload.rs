@@ -14,6 +14,7 @@ use super::message::{Answer, PieceHeader, SwarmMessage};
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::peer_table::PeerTotals;
 use super::piece_set::PieceSet;
+use super::source_queue::confirms_pieces;
 use super::window::Route;
 use super::{Context, SwarmAction};
 
@@ -83,7 +84,7 @@ impl Exchange {
                 return Ok(());
             }
             Answer::Claim(index) => {
-                self.send_piece(peer_index, index, context);
+                self.send_piece(peer_index, index, offer.suggested_index == Some(index), context);
                 return Ok(());
             }
             Answer::NothingNeeded => {
@@ -131,6 +132,12 @@ impl Exchange {
         if let Some(peer_index) = self.find_peer(peer_id) {
             remove_piece(&mut self.peers[peer_index].uploads, index);
         }
+    }
+
+    /// Call it at each tick.
+    pub fn update_source_queue(&mut self, context: &Context<'_>) {
+        let has_queue = context.uplink.is_saturated(self.layout.piece_bytes() as f64, context.now);
+        self.source_queue.handle_tick(has_queue, context.now);
     }
 
     pub fn make_offers(&mut self, context: &mut Context<'_>) {
@@ -202,7 +209,7 @@ impl Exchange {
     /// Returns the index of a peer, and the piece to suggest to it.
     fn select_receiver(&mut self, free_counts: FreeCounts, context: &mut Context<'_>) -> Option<(usize, Suggestion)> {
         let receivers = self.peers.find_ready_receivers(context.now);
-        let peer_indexes =
+        let mut peer_indexes =
             Vec::from_iter(receivers.filter(|index| self.can_take_offer(&self.peers[*index], free_counts, context)));
         if let Some((peer_index, index)) = self.find_overdue_piece(&peer_indexes, context) {
             self.peers[peer_index].lacking_indexes.retain(|other| *other != index);
@@ -210,6 +217,10 @@ impl Exchange {
         }
         if let Some((peer_index, index)) = self.router.suggest_unsent_piece(&self.peers, &peer_indexes, context) {
             return Some((peer_index, Suggestion::FirstCopy(index)));
+        }
+        // An importer would claim pieces that are still queued here for another site. A reader gets few first copies.
+        if self.source_queue.is_filled_by_first_copies(context.now) {
+            peer_indexes.retain(|index| self.peers[*index].is_reader());
         }
         // Every peer gets one slot before any gets two, those of this site first.
         // Positive numbers are ordered like their bits.
@@ -325,7 +336,7 @@ impl Exchange {
             || (context.rng.random_bool(ROTATION_PROBABILITY) && self.peers.iter().any(has_higher_need))
     }
 
-    fn send_piece(&mut self, peer_index: usize, index: u32, context: &mut Context<'_>) {
+    fn send_piece(&mut self, peer_index: usize, index: u32, is_first_copy: bool, context: &mut Context<'_>) {
         let now = context.now;
         // A decline can overtake the announcement in a piece's header, and then covers too much.
         if !self.peers[peer_index].useful_pieces.contains(index) {
@@ -333,6 +344,10 @@ impl Exchange {
         }
         let peer = &mut self.peers[peer_index];
         peer.record_unconfirmed_upload(now);
+        // A release that sends no profile confirms no piece either.
+        if self.is_source && peer.profile.is_some() && confirms_pieces(peer.interest.demand) {
+            self.source_queue.record_upload(peer.id, is_first_copy, now);
+        }
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.router.is_first_copy(index);
         self.router.record_peer_piece(index, peer.is_same_site);
