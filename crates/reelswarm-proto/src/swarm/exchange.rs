@@ -14,6 +14,7 @@ use super::budget::FlowKey;
 use super::capacity::CapacityMeter;
 use super::delta::DeltaMode;
 use super::deputy::ForeignPieces;
+use super::flight_limit::FlightLimit;
 use super::interest_policy::InterestPolicy;
 use super::link_scheduler::{Direction, UploadRole};
 use super::message::{SwarmId, SwarmMessage, Update};
@@ -83,6 +84,8 @@ pub struct Exchange {
     /// `None` on a fetcher.
     pub sent_pieces: Option<SentPieces>,
     pub source_queue: SourceQueue,
+    /// `None` unless this device is a source, and a peer plays the file.
+    pub flight_limit: Option<FlightLimit>,
     pub bottleneck: BottleneckMeter,
     /// Of this device's own download.
     pub demand: Demand,
@@ -148,6 +151,7 @@ impl Exchange {
             router: StripeRouter::new(layout, is_source),
             sent_pieces: is_source.then(|| SentPieces::new(layout.piece_count())),
             source_queue: SourceQueue::default(),
+            flight_limit: None,
             bottleneck: BottleneckMeter::default(),
             demand: Demand::default(),
             mesh_stripes,

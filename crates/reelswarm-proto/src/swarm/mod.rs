@@ -17,6 +17,7 @@ mod direct_import;
 mod discovery;
 mod download;
 mod exchange;
+mod flight_limit;
 mod importer_judge;
 mod indirect_peers;
 mod interest_policy;

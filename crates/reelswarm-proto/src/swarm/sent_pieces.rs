@@ -1,7 +1,6 @@
 //! Decides when a source sends a piece again, because a reader still lacks it.
 //!
-//! Dozens of importers keep seconds of a source's pieces in flight, which arrive in any order. `journal/playback.md` has
-//! the traces, and a limit on those pieces that cost real crowds too much.
+//! A source's pieces arrive in any order, and some wait at a slow importer. `journal/playback.md` has the traces.
 
 use std::collections::VecDeque;
 use std::time::Duration;

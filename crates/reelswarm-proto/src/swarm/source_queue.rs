@@ -63,6 +63,15 @@ impl SourceQueue {
         }
     }
 
+    pub fn count_pieces_since(&self, send_time: Duration) -> usize {
+        self.pieces.len() - self.pieces.partition_point(|piece| piece.send_time < send_time)
+    }
+
+    /// In pieces per second.
+    pub fn get_confirmation_rate(&self, now: Duration) -> f64 {
+        self.confirmation_rate.get_rate(now)
+    }
+
     /// Returns whether the first copies in flight keep the uplink busy, so that any duplicate would delay them.
     pub fn is_filled_by_first_copies(&self, now: Duration) -> bool {
         now < self.busy_end_time

@@ -138,6 +138,13 @@ impl Exchange {
     pub fn update_source_queue(&mut self, context: &Context<'_>) {
         let has_queue = context.uplink.is_saturated(self.layout.piece_bytes() as f64, context.now);
         self.source_queue.handle_tick(has_queue, context.now);
+        if self.is_source && self.peers.iter().any(Peer::is_playing) {
+            let window_size = self.compute_upload_window_size(Route::Import, context);
+            let limit = self.flight_limit.get_or_insert_default();
+            limit.handle_tick(&self.source_queue, has_queue, window_size, context.now);
+        } else {
+            self.flight_limit = None;
+        }
     }
 
     pub fn make_offers(&mut self, context: &mut Context<'_>) {
@@ -286,13 +293,14 @@ impl Exchange {
             *self.peers.compute_totals(now);
         let [export_size, mesh_size] =
             [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
+        let flight_count = self.flight_limit.as_ref().map_or(0, |limit| limit.count_slots(&self.source_queue, now));
         let cross_zone_size = CROSS_ZONE_SHARE * mesh_size as f64;
         let [mut preferred_counts, mut deferred_counts] = [0, 1].map(|index| {
             let [export_count, mesh_count] = slot_counts[index];
             let used_count = mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize);
             let excess_count = cross_zone_slot_counts[index].saturating_sub(cross_zone_size as usize);
             [
-                export_size.saturating_sub(export_count),
+                export_size.saturating_sub(export_count + flight_count),
                 mesh_size.saturating_sub(used_count.saturating_sub(excess_count)),
                 mesh_size.saturating_sub(used_count),
             ]
