@@ -55,7 +55,7 @@ impl SourceQueue {
         }
     }
 
-    /// `has_queue` is that of the device's uplink.
+    /// `has_queue` is whether this file causes a queue on the device's uplink.
     pub fn handle_tick(&mut self, has_queue: bool, now: Duration) {
         while self.pieces.pop_front_if(|piece| now > piece.send_time + CONFIRMATION_TIMEOUT).is_some() {}
         if has_queue {

@@ -37,6 +37,8 @@ const EXPORT_SHARE: f64 = 0.2;
 /// Other zones can always have this part of the mesh window, and their further slots take nothing from the neighbours
 /// inside the zone. Across a congested link they are slow, and would otherwise fill the window.
 const CROSS_ZONE_SHARE: f64 = 0.2;
+/// The queue of the uplink is that of one file if it has more than this part of the rate.
+const OWN_QUEUE_FRACTION: f64 = 0.75;
 
 /// The free slots by route, and at `CROSS_ZONE_INDEX` those for other zones: for preferred peers, and then for deferred
 /// ones. Those get what the preferred ones leave.
@@ -137,7 +139,9 @@ impl Exchange {
     /// Call it at each tick.
     pub fn update_source_queue(&mut self, context: &Context<'_>) {
         let has_queue = context.uplink.is_saturated(self.layout.piece_bytes() as f64, context.now);
-        self.source_queue.handle_tick(has_queue, context.now);
+        let is_own_queue = context.uplink.get_file_rate(self.swarm_id, context.now)
+            > OWN_QUEUE_FRACTION * context.uplink.rate().get_rate(context.now);
+        self.source_queue.handle_tick(has_queue && is_own_queue, context.now);
         if self.is_source && self.peers.iter().any(Peer::is_playing) {
             let window_size = self.compute_upload_window_size(Route::Import, context);
             let limit = self.flight_limit.get_or_insert_default();
