@@ -84,6 +84,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Where copies go, and who replaces them](placement-and-repair.md)
 - [Repair from facts, with slack](repair-from-facts.md)
 - [Save nearby, spread once](save-nearby.md)
+- [Saving during a crowd](saving-during-a-crowd.md)
 - [Bounded rereads](bounded-rereads.md)
 - [Silent machines, and machines that change their names](silent-machines.md)
 - [Costs that follow the change](catalog-costs.md)

@@ -88,15 +88,31 @@ their neighbours closed links whose probes waited behind the backlog, and pulls 
 
 They were not timed one by one. On new seeds one node with 0.3 Mbit/s needed 21 s, and that cause is not known.
 
-## Slower than `8964bde`
+## Against `8964bde`
 
 | Pair of runs with 900 nodes and seed 501 | Equal digests, new; old | Every write of the partition at p50, p99 and the last node: new; old |
 |---|---|---|
 | `470b058` | 22.7 s; 19.7 s | |
 | `272cd2ab` | 21.7 s; 15.4 s | 7.7, 9.9, 16.1 s; 7.8, 10.0, 14.6 s |
 
-The writes of the partition arrive as before, with equal traffic and 7% more processor time. Most of the difference follows the last of them, so it is in entries that are written after the heal. My guess is that shares which
-were saved in one site now move to a second one, and that those pins are announced at the next instants, 10 s apart. That was not traced: count the `Holdings` entries after the heal, or run with `--share-fraction 0`.
+The writes of the partition arrive as before, with equal traffic and 7% more processor time. Synchronization has not changed for devices that accept connections. Four further runs with `--idle-s 1` recorded when the digest of one node changed,
+and in the new build each published holding.
+
+| Build | The last node has every write | Later changes of the digest | Pins announced then | Equal digests |
+|---|---|---|---|---|
+| `8964bde` | 14.7 s | At 16 to 18 s and 25 to 27 s | | 19.2 s |
+| `1b2c978e` | 14.2 s | At 17 to 19 s and 27 to 29 s | 43; 11 | 15.2 s |
+| With [postponed moves](heal-during-a-crowd-postponed-moves.patch) | 15.0 s | At 16 to 18 s and 26 to 27 s | 22; 4 | 19.5 s |
+| The same | 18.0 s | At 18 to 21 s, 24 s and 27 to 30 s | 20; 21 | 26.7 s |
+
+**The difference of 6 s is the phase of the announcements, in both releases.** Files that were shared in an isolated site get their second site after the heal, and those pins are announced at multiples of 10 s of the wall clock. If the last node
+has converged before the second such instant, the digests are equal at once. Otherwise they differ until that burst has spread, 4 to 5 s later. In the last run, fetches of the cut had also begun to end. The benchmark does not control the phase, so one pair of runs cannot
+rank two builds: `8964bde` has had 15.4, 19.2 and 19.7 s, and the new builds 15.2, 21.7 and 22.7 s. These few runs do not exclude a small regression either.
+
+I had guessed that saving nearby added those pins. It did not add the bursts, since the isolated sites of `8964bde` have them too.
+
+**Postponing moves did not help.** With the patch, no move starts for 20 s after the notice of a backlog. That halved the first burst, but any burst costs the same time. The rest are probably searches that were running at the heal.
+Skipping one instant would remove it, but a release could then be announced before its successor, and the gain is at most 5 s. The target of 10 s needs the last node instead: 99% have every write after 9.5 to 10.5 s in three of these runs.
 
 ## Not tried
 

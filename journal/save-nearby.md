@@ -140,11 +140,10 @@ that the new device already had (inferred from the fix). Only the emptiest devic
 
 **`saved` beside a crowd is mostly not a matter of placement.** On 500 machines, ten other shares took 2.7 times their bound at the median, and 25 times at worst. Eight of their sharers were fetching the cut, and their uplinks
 served it too. A first replica has a quarter of that crowd's weight there, which alone allows a ratio of 5. The slowest sharer also served several other devices. Whether those were fetchers or
-trials was not established. One more run of `busy_replicas crowd`, on a noisy host, gave 1.8 and 4.0.
+trials was not established. One more run of `busy_replicas crowd`, on a noisy host, gave 1.8 and 4.0. [The cause](saving-during-a-crowd.md#cause) was a weight of 1/64.
 
 ## What remains
 
-- Try an equal weight for a first replica on the uplink of a crowd's member (`MIN_REPLICA_WEIGHTS`), on real machines. [Earlier trials](contention.md#the-weight-of-data-at-risk) found little cost there.
 - The crowd simulator still puts the replica in another site. [A patch](save-nearby-crowd-sim.patch) makes it choose a near one and adds the later copy. With it, two of twelve scenarios exceeded their limits on one seed:
   the last fetcher of `dozen-limited-pairs` (1.74 against 1.7) and the median of `peak-hour` (1.86 against 1.8). In `peak-hour` it is [the cost of the second transfer](simulated-full-size.md#what-remains).
 - The studios `limit-lan` and `fast-10x` have not run again.
