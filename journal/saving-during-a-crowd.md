@@ -47,7 +47,15 @@ Those runs used [this patch](save-nearby-crowd-sim.patch). They and the next tab
 | `overlapping`, seeds 11 and 12 | The last fetcher | | 1.23, 1.22 | 1.26, 1.19 |
 | `narrow`; `flat-sites`; `studio-60`, seed 11 | The last standard fetcher | | 1.22; 1.17; 1.33 | 1.25; 1.16; **1.42** |
 
-FINAL
+The final rule ran beside `1b2c978e` on six cores, 61 to 78% busy, with `--node-mbit-s 12 --size-mb 60` and new seeds.
+
+| `sharing-members`, seeds 21 to 23 | `1b2c978e` | `4e8057b8` |
+|---|---|---|
+| `saved` | 3.1 / 3.6, 1.4 / 4.1, 3.4 / 3.6 | 1.4 / 2.2, 1.3 / 1.4, 1.4 / 1.7 |
+| The cut: median / last | 1.09 / 1.11, 1.10 / 1.13, 1.09 / 1.12 | 1.14 / **1.16**, 1.11 / 1.12, 1.12 / 1.14 |
+| The fetches of the other shares: median / last | 1.10 / 3.7, 1.13 / 3.7, 1.10 / 3.5 | 1.27 / **4.3**, 1.29 / 1.4, 1.14 / 2.7 |
+
+**The cut pays 1 to 5% at the median,** in a crowd in which one member in seven shares a third of its size.
 
 ## Failures and wrong guesses
 

@@ -93,7 +93,7 @@ So remembered zones were worse than new ones. That trial ended before the slow d
 - **The last fast machines became slower.** The 20 in the sharer's site had 1.13 to 1.25, but the 16 elsewhere 1.33 to 2.02, where they had had at most 1.56. Those of the slowest site named `switch_uplink` half of the time, and
   its segments received five copies each instead of under two. Their path has exactly the rate of one fast machine, so each further copy in their 40 s delays them. I guessed that the new rules separate two segments later, but [fast machines were in the wrong zone](fast-machines-in-zones.md).
 - **Slow disks now write at their limit,** and have their last piece at 1.00. The read-back ends 49 s later.
-- **A small share of a fast machine that fetched the cut** needed 94 s to be `saved`. It was not traced.
+- **A small share of a fast machine that fetched the cut** needed 94 s to be `saved`. It had [a weight of 1/64](saving-during-a-crowd.md#cause).
 
 ## What to do next
 
