@@ -99,5 +99,5 @@ So remembered zones were worse than new ones. That trial ended before the slow d
 
 1. Place the [machines that have no zone](fast-machines-in-zones.md#what-remains) in a second transfer.
 2. Let the read-back of a slow disk start sooner and keep up.
-3. Give a save a fixed part of the uplink of a sharer that fetches the cut.
+3. Check [the weight of an only copy](saving-during-a-crowd.md) on these machines.
 4. Repeat the flat run, and the gigabit machines with disks of 250 to 2,000 MB/s.
