@@ -95,6 +95,11 @@ So remembered zones were worse than new ones. That trial ended before the slow d
 - **Slow disks now write at their limit,** and have their last piece at 1.00. The read-back ends 49 s later.
 - **A small share of a fast machine that fetched the cut** needed 94 s to be `saved`. It had [a weight of 1/64](saving-during-a-crowd.md#cause).
 
+## The final build
+
+The questions: do the changes to [the zones of fast machines](fast-machines-in-zones.md), to the source's queue, to the read-back of slow drives and to the weight of an only copy hold on 500 machines?
+And is a second transfer still worse than the first? The wrong zones never arose by themselves on 73 machines, so a smaller studio cannot tell.
+
 ## What to do next
 
 1. Place the [machines that have no zone](fast-machines-in-zones.md#what-remains) in a second transfer.
