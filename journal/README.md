@@ -22,7 +22,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Starved desks, mixed zones and stray members](zone-repair.md)
 - [Fast machines in the wrong zone](fast-machines-in-zones.md)
 - [The main job in the simulator](simulated-full-size.md)
-- [A limit on a source's pieces in flight](source-flight-limit.md)
+- [A source's pieces in flight](source-flight-limit.md)
+- [A small site behind limited paths](limited-pairs.md)
 - [Stripe relays](stripe-relays.md)
 - [Full speed between sites without BBR](site-lanes.md)
 - [Site links slower than the node links](slow-site-links.md)

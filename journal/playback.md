@@ -109,15 +109,15 @@ all other changes since `3bc27e3`, so that rise needs a run on idle cores.
 
 ### With an adaptive limit at the source
 
-**None of this is in use.** [A limit on the source's pieces in flight](source-flight-limit.md) that shrinks while its uplink is full removed most of the stalls, but cost `switches` 0.06 on real daemons. The patches below go on top of it.
-It starts only once the uplink has been full, and the remaining stalls arise in the first three seconds. Real daemons of release builds without LTO, on 6 cores of a loaded host: 27 fetchers and
+[A limit on the source's pieces in flight](source-flight-limit.md) that shrinks while its uplink is full removed most of the stalls, but cost `switches` 0.06 on real daemons.
+In these runs it started only once the uplink had been full, and the remaining stalls arose in the first three seconds. Real daemons of release builds without LTO, on 6 cores of a loaded host: 27 fetchers and
 3 viewers at 60 Mbit/s, with 68 or 72 MB and no added delay. A cell has the longest stall of each crowd, in seconds. Above 0.5 s, a viewer counts as stalled.
 
 | Build | Longest stalls | Last fetcher |
 |---|---|---|
-| **No limit, as now** | 3.6, 3.9, 4.1, 5.3 | 1.40 to 1.46 |
+| No limit | 3.6, 3.9, 4.1, 5.3 | 1.40 to 1.46 |
 | The limit | 0.6, 0.7, 0.6, 0.4, 0.3, 0.7, 0.4, 0.4, 1.0, 0.9, 0.3 | 1.16 to 1.28, and twice about 1.6 |
-| [It starts closed while a peer plays](playback-closed-start.patch) | 0.2, 0.2, 0.4, 0.5 | 1.18 to 1.22 |
+| It starts closed while a peer plays | 0.2, 0.2, 0.4, 0.5 | 1.18 to 1.22 |
 | The same, while the host was saturated | 1.0, 0.6, 0.9, 1.1 | 1.45 to 1.89 |
 | Instead, [a player claims its next 16 pieces beyond its window](playback-next-pieces.patch) | 0.2, 0.8, 0.6, 1.3 | 1.19 to 1.22 |
 | Both | 0.4, 0.4, 0.4, 0.3 | 1.18 to 1.25 |
@@ -126,11 +126,26 @@ It starts only once the uplink has been full, and the remaining stalls arise in 
 The closed start has a cost. In simulated `flat-sites` at 20 Mbit/s the mean longest stall fell from 1.95 to 0.96 s (8 seeds), but in `studio-60` with WAN delay it rose from 0.8 to 1.2 s (4 seeds), since the limit first has to grow to the path.
 The crowds were unchanged. Fetchers that claim in order beside a player cost that crowd 0.06, and claiming an overdue piece again after 0.3 s gained nothing beside the closed start.
 
+### Only while a peer plays
+
+**The limit with the closed start is in use, and only while a peer plays.** On 32 cores at 200 Mbit/s, [the longest stall fell from 1.0–3.1 s to at most 0.24 s](source-flight-limit.md#results-of-both), and no viewer stalled.
+At 60 Mbit/s it was 0.0, 0.4 and 0.2 s, and up to 1.1 s on 6 cores of a loaded host.
+
+At 20 Mbit/s, simulated viewers still stall. Traces show claims that take 1 to 2 s, at the source or behind the viewer's own read-ahead. Means of the longest stall in `flat-sites`, over 6 or 12 seeds:
+
+| Variant | Stall, s |
+|---|---|
+| No limit | 2.8 |
+| **The limit** | 1.1 to 1.3 |
+| It starts with the player's first message, not at the next tick | 1.4 |
+| It starts with 10 exempt pieces | 1.3 |
+| A burst of 48 or 100 duplicates instead of 16. The crowd loses 0.02 or 0.07 | 1.1; 1.4 |
+| [A player claims its next 16 pieces beyond its window, and again after 0.4 s](playback-next-pieces.patch). Real daemons at 60 Mbit/s gained nothing: 0.2, 0.4 and 0.2 s | 1.0 |
+
 ### What remains
 
-- **The open loop at the source is the main cause.** The next step is the adaptive limit with the closed start, applied only while a peer plays, so that it cannot cost other crowds anything.
-- Even so, with WAN delay or at 20 Mbit/s, simulated viewers stall for about a second at the start. A piece then takes longer through the crowd than the first picture does, which only a later start can hide.
-- Behind congested switches, in the first seconds of a first transfer, viewers stall for 2.6 to 4.2 s. One stripe's importer is slow, and the crowd itself gets under half its rate.
+- With WAN delay or at 20 Mbit/s, simulated viewers stall for 1 to 2 s at the start. A piece then takes longer through the crowd than the first picture does, which only a later start can hide.
+- Behind congested switches, in the first seconds of a first transfer, simulated viewers at 200 Mbit/s stall for 0.5 to 1.6 s. One stripe's importer is slow, and the crowd itself gets under half its rate.
 - If nine tenths of a crowd play from slightly different times, they still stall, and the sharer sends two copies. Seeds 1000 and 1001 had 2 and 16 s before. The rules above first made that 54 and 51 s.
   Lifting the limit on duplicates for such a crowd gave 25 and 33 s, and also giving its readers first copies 8 and 1 s. Those two exceptions were chosen on these seeds.
 - A viewer that starts ahead of the crowd waits about 2.5 s for its first picture.

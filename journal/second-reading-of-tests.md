@@ -100,7 +100,7 @@ An independent review read each change of an existing assertion, oracle or bound
 |---|---|---|
 | `outputs/final_read_back_shows_progress` | It forces the final read by a change of the mode, instead of relying on reads that pause | As strict: the expectations are unchanged, and the phase is still observed on a slow drive |
 | Two tests in `tests/browser/test_decisions.py` | They select a checkbox by role and name, because the card of sites has rows with the same labels | No second reading. No assertion changed |
-| `dozen-limited-pairs` in `bench/tests/test_simulate.py` | The limit of 1.7 for the last fetcher of seed 1 failed with 1.85. That check is now an expected failure. Ten seeds must have a mean of 1.45 and a worst of 1.9, with at most two above 1.7 | **Weaker:** the second reading did not accept the mean as a replacement, since chance is not shown to be the cause. The rise came after `b6514a0c`, probably with `b2742848`. `3bc27e3` has a mean of 1.408 and a worst of 1.84, with one seed above 1.7; `ebb96e59` has 1.414 and 1.85, with two |
+| `dozen-limited-pairs` in `bench/tests/test_simulate.py` | The limit of 1.7 for the last fetcher of seed 1 failed with 1.85. That check was an expected failure until [the causes were fixed](limited-pairs.md), and is restored. Ten seeds must have a mean of 1.45 and a worst of 1.9, with at most two above 1.7 | Stricter with both checks. The mean alone was not accepted as a replacement |
 | `watch_that_began_on_a_bare_mount_point_…` | It waited for a text that the state always had, and once wrote its new item before the first listing, which then held it. It now waits until the old item is held | Stricter |
 | The year's `SurplusPin` | Allows one pin in a second site if all storage pins are in one | **Weaker by that pin,** which the policy now places on purpose. It is [now required](#checks-that-projects-and-leavers-had-weakened) |
 | The bound of `saved`; the fault test's sessions | The best replica may be in any site; `Popen` replaces `setsid` | Stricter; as strict |

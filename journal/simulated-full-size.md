@@ -11,7 +11,7 @@ The profile is flat. No line has over 4%, and the hot ones are first accesses to
 |---|---|
 | Short messages and batches in order skip the queues; hash maps for the counts | Kept. Not timed alone |
 | A thread pool instead of new threads at each step | Kept. With deep allocator caches, ending threads had raised `malloc` and `free` to a fifth of the profile |
-| No search for the rarest piece when the answer is `Busy` | In the [patch](source-flight-limit.patch). Estimated at up to 12% |
+| No search for the rarest piece when the answer is `Busy` | In a [patch](cold-lanes-and-busy-answers.patch). Estimated at up to 12% |
 | All three | 84 core-minutes for 20 million pieces, as [before](swarm-event-cost.md#a-studio-of-2000-machines) with another seed and load. **No gain is measured** |
 | Threads inside a site | Not built. They would meet every 0.2 ms of simulated time, which needs idle cores |
 

@@ -65,7 +65,7 @@ The last of the 229 machines that lost under 15% had 1.12. The other shares now 
 The question: do the new rules for merging zones, the source's limit of pieces in flight and the changes for slow drives close those gaps on separate machines, with the same seeds?
 
 The same studio ran on new machines, which lost less to other tenants: 4 to 5% at the median, against 14%. **That alone explains part of each gain.** Each trial ran once.
-The *candidate* is `af788d9a` without its last fixes, and with three changes that were then only patches: the [flight limit](source-flight-limit.patch), [relays in large zones](zone-relays.patch) and
+The *candidate* is `af788d9a` without its last fixes, and with three changes that were then only patches: the [flight limit](source-flight-limit.md), [relays in large zones](zone-relays.patch) and
 [longer batches](wakeups.md#batches-by-themselves). Every output that appeared matched its source, and no daemon crashed. Cells are 50% / 90% / last over the bound.
 
 | First transfer, seed 1001 | `d7e7a08e` | Candidate | `af788d9a` |

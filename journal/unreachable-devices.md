@@ -97,14 +97,14 @@ A real sharer that is alone in its site sends 1.3 to 1.4 copies, and its crowd's
 A trace of each piece of 1,099 showed it. After 9 s the sharer had handed 578 pieces to its lanes, of which its uplink could have carried 340. After about 27 s it had no first copy left for most stripes, and
 offered whatever its importers lacked. They claimed 300 pieces again, which were still in its own queue, and which then shared the uplink with their duplicates.
 
-The runs below have an adaptive limit on the source's pieces in flight, which is [not in use](playback.md#with-an-adaptive-limit-at-the-source), because its importers confirm each piece. One run each, on 6 cores of a loaded host.
+The runs below have an adaptive limit on the source's pieces in flight, because its importers confirm each piece. [The rule in use](source-flight-limit.md#held-duplicates) needs only the confirmations. One run each, on 6 cores of a loaded host.
 
 | Build | Last fetcher | Sharer's copies |
 |---|---|---|
 | The limit alone | 1.31, 1.37, 1.35 | 1.3, 1.39, 1.38 |
 | It forgets an unconfirmed piece after 10 s instead of 2, and starts closed beside players | 1.36 | 1.3 |
 | No offer but a first copy while over 10 pieces are unconfirmed | **1.15** | 1.1 |
-| [That, only for first copies, and only while they are confirmed at 75% of their peak rate](unreachable-devices-duplicates.patch) | 1.33 on saturated cores; 1.34 | 1.07; 1.37 |
+| That, only for first copies, and only while they are confirmed at 75% of their peak rate | 1.33 on saturated cores; 1.34 | 1.07; 1.37 |
 
 Without the condition on the rate, frozen importers hold the source up: simulated `frozen` went from 1.25 to 1.63, and with it to 1.22. With it, one of two real runs still had all its duplicates, and the reason was not traced.
 My guess is that a burst of confirmations raises the peak. The last version took a restart during sealing to 1.18, where the limit alone had 1.41 and 1.29.
@@ -149,8 +149,7 @@ of SIGHUP as the shell that had started the tool exited. No other check failed. 
 
 - A site with more indirect fetchers than direct machines is limited to their ratio. Direct machines of other sites could help, and do not.
 - The coordinator introduces indirect fetchers to each other, since those behind one NAT do reach each other.
-- **The duplicates of a sharer that is alone in its site keep its crowd at 1.29 to 1.32, against a target of 1.30.** Holding them needs only the confirmations, not the limit, and a test for a busy uplink that is no peak rate.
-- The studio beside 32 homes has 1.29 against 1.20. Its sharer sends 1.2 to 1.5 copies, probably for the same reason.
+- The studio beside 32 homes has 1.29 against 1.20. Its sharer sent 1.2 to 1.5 copies, and it has not run with held duplicates.
 - A gateway that goes silent costs a transfer 2.5 to 5 s. The check takes about 1.5 s of that, and the rest was not traced.
 - A removed device is not forwarded, so its rescue needs a direct path or a gateway as its receiver.
 - A gateway that may not dial into the studio would need the studio's machines to register too.
