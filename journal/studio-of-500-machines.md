@@ -103,6 +103,6 @@ And is a second transfer still worse than the first? The wrong zones never arose
 ## What to do next
 
 1. Place the [machines that have no zone](fast-machines-in-zones.md#what-remains) in a second transfer.
-2. Let the read-back of a slow disk start sooner and keep up.
+2. Confirm on separate machines that the read-back of a slow disk [now keeps up](slow-drives.md#scattered-pieces).
 3. Check [the weight of an only copy](saving-during-a-crowd.md) on these machines.
 4. Repeat the flat run, and the gigabit machines with disks of 250 to 2,000 MB/s.

@@ -53,7 +53,7 @@ In studios of real daemons, the loops, the batches and the committing thread tog
 My script dropped the completion times of that series. On a saturated host, side by side, the last machine of `flat-sites` had 1.37 and 1.40 before, and 1.36 and 1.42 after. There `switches` timed out with both builds.
 Without the batches, at `32da0d8a` on an idle host, the last machine of `switches` had 1.36, 1.24 and 1.24 for seeds 701 to 703. It has no control with those seeds; other seeds gave 1.22 to 1.26 before these changes.
 
-The final comparison with `8964bde` has a member at 2.96 against 3.79 s/GB, but that crowd on one disk took 6.9 against 6.1 s, with overlapping ranges. The cause was not traced; the pacing of writes may act on that disk.
+A comparison of `32da0d8a` with `8964bde` had a member at 2.96 against 3.79 s/GB, but that crowd on one disk took 6.9 against 6.1 s, with overlapping ranges. The manual's later one has 5.3 against 5.8 s.
 
 ## Batches by themselves
 
@@ -83,8 +83,14 @@ after each batch, and so small a window does not cover that. The batches now beg
 | And an initial window of 24 pieces | 0.70 | 0.78 |
 | **And no batch in the first four ticks** | 0.56 | **0.59** |
 
-The slowest runs took 1.1 to 1.8 s in every row. A sweep of 2 GB on that host could not tell other variants apart: no batches at all, no pacing of the sealing, two sealing threads, two writers, an earlier second store worker, and smaller commits.
+On that host, the last machine of `flat-sites` at 20 Mbit/s had 1.13, 1.24, 1.17 and 1.16 at `1b2c978e`, and 1.22, 1.20, 1.15 and 1.22 with both changes and that day's others, for the same four seeds.
+The mean is 0.02 worse, which four pairs cannot tell from noise. `switches` was not compared again.
+
+The slowest runs of the table took 1.1 to 1.8 s in every row. A sweep of 2 GB on that host could not tell other variants apart: no batches at all, no pacing of the sealing, two sealing threads, two writers, an earlier second store worker, and smaller commits.
 With six cores, the transfer uses 4.4. The likely limit is the hand-over of each file's write lock between sleeping threads, since a write to tmpfs takes 0.6 s/GB. One thread that does all writes of a file was not built.
+
+Between `32da0d8a` and `ff519405`, on different idle hosts, 2 GB one to one went from 2.61 to 2.37 s, and four fetchers at 10 Gbit/s from 1.21 to 1.12. `8964bde` had 3.14 and 3.02 s, and 1.73 on both.
+rclone had 2.19 s (1.89–2.32) on the first and 2.63 s (2.03–3.20) on the second, so most of the change from 0.84 to 1.11 of its speed is its own variation. The 60 GB file was not measured again; 8 GB took 5.4 s in one run.
 
 ## Not built
 
