@@ -35,6 +35,8 @@ def run_scenario(world):
     require(lib.wait(lambda: "ben" in str(ben.get("projects")), 60), "ben was not added")
     for _ in range(FILE_COUNT):
         require(ben.share(10, saved=0, project="heron"), ben.last)
+    # A share that is still being sealed would give dee its key, and so be no part of the request.
+    require(lib.wait(lambda: len(ben.ids()) == FILE_COUNT, 90), "the shares were not sealed")
     run_command(ana, "project", "add", "heron", "dee", "--request-history")
     require(lib.wait(lambda: count_requested(ben) == FILE_COUNT, 90), "the request did not reach ben")
     [request] = run_command(ben, "requests")["requests"]
