@@ -125,6 +125,28 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Planted bugs](planted-bugs.md)
 - [A second reading of the tests that the fixes changed](second-reading-of-tests.md)
 
+## Patches
+
+Designs that are not in the product. Each applies to the code of its time, and its entry has the figures.
+
+| Patch | Design | Entry |
+|---|---|---|
+| [cold-lanes-and-busy-answers](cold-lanes-and-busy-answers.patch) | Larger upload windows for cold lanes, and no search for a piece when the answer is `Busy` | [source-flight-limit](source-flight-limit.md) |
+| [deferred-share](deferred-share.patch) | A cap on the part of a fast fetcher's window that deferred peers get | [source-flight-limit](source-flight-limit.md) |
+| [heal-during-a-crowd-postponed-moves](heal-during-a-crowd-postponed-moves.patch) | No move of a pin for 20 s after a backlog | [heal-during-a-crowd](heal-during-a-crowd.md) |
+| [lagging-importers](lagging-importers.patch) | Plain offers for an importer that lags | [source-flight-limit](source-flight-limit.md) |
+| [lane-threads-adaptive](lane-threads-adaptive.patch) | Lanes that move between threads with their load | [lane-threads](lane-threads.md) |
+| [leavers-simulator](leavers-simulator.patch) | More removals of members in the fault simulator | [leavers](leavers.md) |
+| [piece-path-eviction](piece-path-eviction.patch) | Evicting a sealed copy from the page cache behind the transfer | [piece-path](piece-path.md) |
+| [piece-path-switches](piece-path-switches.patch) | The piece path's options as environment variables | [piece-path](piece-path.md) |
+| [playback-flight-limit](playback-flight-limit.patch) | A separate limit on the pieces in flight beside a player | [playback](playback.md) |
+| [playback-next-pieces](playback-next-pieces.patch) | A player that claims pieces beyond its window | [playback](playback.md) |
+| [save-nearby-crowd-sim](save-nearby-crowd-sim.patch) | A near replica and a later copy in the crowd simulator | [save-nearby](save-nearby.md) |
+| [site-link-budget-short-queues](site-link-budget-short-queues.patch) | Two further attempts for a full site link | [site-link-budget](site-link-budget.md) |
+| [unreachable-devices](unreachable-devices.patch) | Variants of the roles beside devices that accept no connection | [unreachable-devices](unreachable-devices.md) |
+| [wakeups-polling](wakeups-polling.patch) | Polling at a fixed interval, and the other switches of that experiment | [wakeups](wakeups.md) |
+| [zone-relays](zone-relays.patch) | Relays in large zones | [zone-repair](zone-repair.md) |
+
 ## Bugs
 
 One file for each bug, with its cause, its fix and its test, by area:
