@@ -95,7 +95,7 @@ The old release would have lost more of those files, since its links carried mor
 
 ## Simulated years
 
-All sixteen runs have ended without a lost file. The first five ran the placement of `72eafaa6`, and the others that of `d7e7a08e`. None has the three changes of [the second look](#a-second-look).
+[Testing](../docs/testing.md#simulator-result) has the later runs of all sixteen on one commit. These earlier ones also ended without a lost file. The first five ran the placement of `72eafaa6`, and the others that of `d7e7a08e`. None has the three changes of [the second look](#a-second-look).
 
 | Seeds | Rereads for each sealed byte | Other violations |
 |---|---|---|

@@ -145,7 +145,9 @@ A second reading compared the simulators and the bound with `8964bde`, and found
 | The reference index | Its server is the only storage device, and so a quorum by itself | Right. It is a benchmark's data, and no check. Three daemons cannot be a quorum beside 12 storage devices that do not exist, and stayed `isolated`, also with `8964bde`. Both versions were timed on the changed data. It does not measure the search for a quorum, which the group benchmarks and the fault simulator run |
 | `compute_fetcher_bounds` | It counts every link on the way | As strict. See below |
 
-The stricter checks found no bug in the product. About one seed in 25 completes a discard, because few remove a whole member.
+A further reader found these as strict or stricter, except that a disputed discard could void the file of a sharer with a current device. That is closed.
+
+In 10,000 seeds, the stricter checks found no bug in the product. Those complete only 676 discards and 213 restorations, because few seeds remove a whole member.
 
 ### The bound
 
@@ -168,8 +170,14 @@ The check was wrong. At `d7e7a08e`, a restore destroys a pin at 32.9 s. Machine 
 Such a power loss was excused if the first loss still counted, or if it had been forgotten, which happens after 15 s, at 47.9 s. But losses were forgotten only when some replica changed, and none did in those 0.9 s. The start then found no forgotten loss to count again,
 and the check that followed forgot it. The start now forgets first. With that line alone, the seed passes at `d7e7a08e`. In exchange, the excuse is narrower: it no longer covers a pin for which a receipt was sent. A unit test has both cases.
 
+### Seed 9437
+
+The new check of discards was wrong. An admin discards a file of a removed member, which then retracts it. That compacts the `Share`, and a holder publishes it again inside a `Preserve`. When an admin rejects the retraction, the discard
+applies again, and the product rightly lists the file as retracted. The oracle looked for the `Share` among the log's own entries, found none, and expected a live file.
+[The patch](preserved-share-of-a-discard.patch) takes it from `list_file_entries`, which includes preserved ones. It changes no random draw.
+
 ## The fault test's power loss during sealing
 
 In the scenario `seals`, seed 4001 once expected `saved` after a power loss and got `failed`. The throttled daemon had had about 10 ms of CPU, and its background thread had not yet recorded the sync of the source, so that result is the documented one.
 The test assumed an order that nothing gives, in `volume_outage` too. Both cases now throttle the daemon until it logs the sync, and still accept only `saved`. A daemon that never syncs fails the round, and one that syncs only after sealing fails the run.
-The earlier moment is still covered by `unsynced_source`, which accepts both results.
+The earlier moment is still covered by `unsynced_source`, which accepts both results. The reader who had found the race judged the change as strict.

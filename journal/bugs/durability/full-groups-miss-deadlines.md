@@ -7,6 +7,8 @@ Found by the simulated years at `b5f61bd`.
 `VolumeFull` in seeds 0, 36, 2003 and 2009, `RepairLate` in 0 and 2008, `ShareNotSaved` in 0, and `SpareCopyMissing` in
 2008.
 At `3c47a5d`, only `VolumeFull` in 40 and 2008, and `SpareCopyMissing` in 2004.
+At `1b2c978e`, `VolumeFull` in 0, 36, 45 and 2008, `SpareCopyMissing` in 0 and 40, and `RepairLate` in 2008. That is more than the one violation of [the runs before](../../save-nearby.md#simulated-years), and chance was not ruled out.
+Only 45 has storage devices, so the check of a second site caused none. One trace has another cause: in 40, a laptop released a spare pin, and fell asleep 7 s later. The other holders' logs still listed that pin, so they placed no new one.
 
 ## Cause
 
@@ -33,4 +35,4 @@ seed does not keep its violations, and four seeds cannot rank such variants. All
 
 ## Test
 
-The simulated years, which take 15 to 50 minutes each. CI has no expected failure for them.
+The simulated years, which take 5 to 63 minutes each. CI has no expected failure for them.
