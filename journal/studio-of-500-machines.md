@@ -100,9 +100,44 @@ So remembered zones were worse than new ones. That trial ended before the slow d
 The questions: do the changes to [the zones of fast machines](fast-machines-in-zones.md), to the source's queue, to the read-back of slow drives and to the weight of an only copy hold on 500 machines?
 And is a second transfer still worse than the first? The wrong zones never arose by themselves on 73 machines, so a smaller studio cannot tell.
 
-## What to do next
+`25572c7f` ran both transfers once, in one group on new machines, which lost 5% of their processor time at the median and up to 60%. All 839 outputs that appeared matched their sources, and no daemon crashed.
 
-1. Place the [machines that have no zone](fast-machines-in-zones.md#what-remains) in a second transfer.
-2. Confirm on separate machines that the read-back of a slow disk [now keeps up](slow-drives.md#scattered-pieces).
-3. Check [the weight of an only copy](saving-during-a-crowd.md) on these machines.
-4. Repeat the flat run, and the gigabit machines with disks of 250 to 2,000 MB/s.
+| 50% / 90% / last over the bound | `af788d9a`, first | `25572c7f`, first (seed 1001) | Second (seed 1002) |
+|---|---|---|---|
+| Standard (322; 312) | 1.09 / 1.11 / 1.16 | 1.08 / 1.12 / **1.22** | 1.06 / 1.13 / **1.32** |
+| The last of those that lost under 15% of their processor time | 1.15 | 1.14, of 278 | **1.22**, of 263 |
+| Fast (36; 39) | 1.22 / 2.00 / 2.02 | 1.28 / 1.37 / **1.50** | 1.28 / 1.37 / **1.52** |
+| Slow disk (20; 17) | 1.17 / 1.19 / 1.20 | 1.07 / 1.07 / 1.08, and **one unfinished** | 1.06 / 1.11 / 1.11, and one unfinished |
+| Frozen (15; 22) | 1.07 / 1.12 / 1.20 | 1.06 / 1.09 / 1.09 | 1.03 / 1.07 / 1.12 |
+| Copies into a segment of the large site; of another | 1.7 to 3.6; 2.9 to 5.1 | 3.3 to 7.8; 1.8 to 4.0 | 10.7 to 13.4; 1.9 to 4.6 |
+| Other shares' `saved`: median; worst | 2.1; 37 | **1.6; 6.3** | **2.5**; one unfinished |
+| The median fetcher's CPU s/GB; RSS, MB | 6.1; 99 | 6.8; 100 | 6.7; 107 |
+
+The second transfer's sampling ended 310 s after the share, which is 1.08 of a slow disk's bound. One slow disk then had every piece but no output. Ten fetches of three other shares of 1.5 to 2.1 GB were unfinished, and one of those
+shares was not `saved` after 214 s.
+
+### Where the time went at `25572c7f`
+
+| Class, first transfer | Limit, s | First piece, s: last | Last piece, s: 50% / 90% / last | Verified output, s | Downlink; uplink busy, % | Daemon; stolen, % of the cores | Disk busy, % |
+|---|---|---|---|---|---|---|---|
+| Standard | 200 | 2.6 | 216 / 223 / 245 | 216 / 223 / 245 | 91; 79 | 8; 5 | 1.4 |
+| Fast | 40 | 1.9 | 51 / 55 / 60 | 51 / 55 / 60 | 74; 87 | 10; 7 | 6.7 |
+| Slow disk | 287 | 38 | 286 / 289 / unfinished | 306 / 308 / unfinished | 65; 12 | 5; 4 | At the limit of its rate |
+
+The last three columns are medians up to the class's 90%. Fetchers named their `downlink` as the bottleneck for 83% of the time, `sources` for 10% and the `disk` for 6%.
+
+- **The standard tail of 22 s is processor time.** The six machines above 1.15 had each lost 36 to 60% of their only core. In the second transfer, 13 were above 1.15, and eight of them had lost under 15%.
+- **Fast machines seem limited by their uplinks,** which are 87% busy while their downlinks are 74% busy. About a tenth of what each segment sends is retransmitted. The worst case has gone, since no segment's fast machines end after 1.50,
+  but the median rose from 1.22. The last one took 62% of its bytes from other segments.
+- **Slow disks now meet the target:** the read-back ends 20 s after the last piece instead of 49 s. The exception was the replica of another share of 1 GB. It started the cut 37 s late, wrote that pin beside it, and had 89% at 1.17.
+  Placement chose it before any transfer had shown that its disk is slow.
+- **The large site's zones are still mixed in a second transfer,** with 11 to 13 copies into each segment. Machines that did not fetch the first file have no zone. That costs the median nothing here, because each segment has three
+  uplinks of five node rates, but it would on a narrower one.
+- **Processor time did not fall,** although batches save 16% at 1 Gbit/s on one host. The machines of the two runs differ.
+
+## What stands in the way
+
+1. The fast class has no spare uplink: each member must upload a whole copy at its own rate, and about a tenth of all that is sent is a retransmission. Where those packets are dropped was not traced. Only its few idle members could relay at that rate.
+2. Standard [machines without a zone](fast-machines-in-zones.md#what-remains) are not placed in a second transfer.
+3. Placement knows a slow disk only after a transfer has shown it.
+4. The flat run has not been repeated since `d7e7a08e`, and 60 GB does not fit on these machines.
