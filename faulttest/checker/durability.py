@@ -23,12 +23,21 @@ def check_saved_files_listed(model: Model) -> Iterator[Violation]:
 
 
 def check_copy_counts(model: Model) -> Iterator[Violation]:
-    """The machine that a fault has damaged is assumed to have held a copy; the other copies must exist."""
+    """The machine that a fault has damaged is assumed to have held a copy; the other copies must exist.
+
+    Once an audit after the fault has found that machine without a pin of a file, it can take one like any other.
+    """
+    lost_pins: set[tuple[float, str]] = set()
     for audit in model.events["copy_audit"]:
         fault = model.find_unrepaired_fault(audit)
+        # The audit of a drain leaves out a machine.
+        is_complete = audit.details["trigger"] != "drain"
         for file_id, hashes in audit.details["copies"].items():
             expected_count = model.shares[file_id].copy_count - bool(fault)
-            count = _count_equal_copies(value for node, value in hashes.items() if not fault or int(node) != fault.node)
+            if fault and is_complete and fault.end < audit.start and str(fault.node) not in hashes:
+                lost_pins.add((fault.start, file_id))
+            ignored_node = fault.node if fault and (fault.start, file_id) not in lost_pins else None
+            count = _count_equal_copies(value for node, value in hashes.items() if int(node) != ignored_node)
             if count < expected_count and model.shares[file_id].must_be_stored_during(audit):
                 yield Violation(
                     audit,

@@ -14,7 +14,7 @@ from faulttest.group import Group
 from faulttest.history import Phase
 from faulttest.output_workload import ALTERATIONS, alter_output
 from faulttest.outputs import describe_content
-from faulttest.outputs_scenario.subject import Subject, list_workstations, save_file
+from faulttest.outputs_scenario.subject import Subject, clear_workstations, list_workstations, save_file
 from faulttest.partitions import isolate_hosts
 from faulttest.recovery import REPAIR_TIMEOUT_S, VERIFY_TIMEOUT_S, Recovery, poll_until
 from faulttest.settings import GRACE_PERIOD_S, has_storage_role
@@ -47,6 +47,7 @@ class SeedingRound:
 
     def run_round(self, should_lose_pins: bool) -> int:
         """Returns the number of faults."""
+        clear_workstations(self._group, [subject.file for subject in self._subjects])
         self._run_step(self._fetch_and_restart)
         with self._isolate_storage_devices():
             self._run_step(self._read_output)

@@ -11,7 +11,7 @@ from bench.concurrency import map_concurrently
 from faulttest.group import Group
 from faulttest.history import STAGING_DIRECTORY_PREFIX, ExitCode, Phase
 from faulttest.outputs import describe_content
-from faulttest.outputs_scenario.subject import Subject, list_workstations, save_file
+from faulttest.outputs_scenario.subject import Subject, clear_workstations, list_workstations, save_file
 from faulttest.recovery import VERIFY_TIMEOUT_S, poll_until
 from faulttest.workload import Workload, retract_file
 
@@ -60,6 +60,7 @@ class StagingRound:
 
     def run_round(self) -> int:
         """Returns the number of faults."""
+        clear_workstations(self._group, self._files)
         map_concurrently(self._run_case, self._subjects, len(self._subjects))
         for file in self._files:
             if file.is_live and (sharer := self._group.find_node(file.sharer)):

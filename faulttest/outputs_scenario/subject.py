@@ -11,9 +11,10 @@ from faulttest.faults import inject_fault
 from faulttest.group import Group
 from faulttest.history import Phase
 from faulttest.node import Node
-from faulttest.recovery import VERIFY_TIMEOUT_S, poll_until
+from faulttest.recovery import REPAIR_TIMEOUT_S, VERIFY_TIMEOUT_S, poll_until
 from faulttest.schedule import Fault
 from faulttest.settings import has_storage_role
+from faulttest.stores import hash_copy
 from faulttest.volume import sync_path
 from faulttest.workload import Workload
 
@@ -86,6 +87,25 @@ def save_file(group: Group, workload: Workload, size_bytes: int, is_directory: b
     file.copy_count = 2
     workload.share_source(sharer, file, "--timeout", VERIFY_TIMEOUT_S, phase=Phase.VERIFY)
     return file
+
+
+def clear_workstations(group: Group, files: list[SharedFile]) -> None:
+    """Returns once only storage devices have copies of `files`. The fetch of a holder would transfer nothing."""
+    nodes = [node for node in group.list_current_nodes() if not has_storage_role(node.index)]
+
+    def list_holders() -> list[Node]:
+        return [node for node in nodes if any(hash_copy(node, file.file_id, file.size_bytes) for file in files)]
+
+    def collect_garbage() -> bool:
+        holders = list_holders()
+        for node in holders:
+            node.run_command("gc", phase=Phase.VERIFY)
+        return not holders
+
+    # The first pin is on a near device, and moves to a storage device by itself.
+    poll_until(collect_garbage, time.monotonic() + REPAIR_TIMEOUT_S, 1)
+    if holders := list_holders():
+        raise TimeoutError(f"workstations {[node.index for node in holders]} keep copies after {REPAIR_TIMEOUT_S} s")
 
 
 def list_workstations(group: Group, rng: random.Random) -> list[Node]:
