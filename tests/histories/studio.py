@@ -209,11 +209,19 @@ class Studio:
 
         lib.wait(approve_second, 180, 1)
 
+    def remove_member(self, member):
+        """Returns whether `member` was already removed."""
+        members = self.nodes["hal"].get("members").get("members")
+        is_removed = bool(members) and all(other["name"] != member for other in members)
+        if not is_removed:
+            self.clients.send_request(self.nodes["hal"], "POST", "remove", member=member)
+        return is_removed
+
     def take_over_files(self, leaver, timeout):
         """Removes `leaver`, adopts its files, and discards those that have a saved adoption."""
         send_request, admin, adopter = self.clients.send_request, self.nodes["hal"], self.nodes["cy"]
-        if any(member["name"] == leaver for member in admin.get("members").get("members", [])):
-            return send_request(admin, "POST", "remove", member=leaver)
+        if not self.remove_member(leaver):
+            return
         options = {"from": leaver, "everyone": True, "should_wait": True, "timeout_seconds": timeout}
         send_request(adopter, "POST", "adopt", **options)
         preview, _ = send_request(admin, "POST", "discard", **{"from": leaver, "is_dry_run": True})
@@ -322,6 +330,9 @@ class Studio:
     def verify_round(self, index):
         clients, admin, nodes = self.clients, self.nodes["ana"], self.list_current_nodes(index)
         if index:
+            # `remove` refuses while a share of the leaver has no other copy.
+            is_removed = lib.wait(lambda: self.remove_member(f"hire{index - 1}"), 180, 2)
+            require(is_removed, f"hire{index - 1} cannot be removed")
             for _ in range(2):
                 self.take_over_files(f"hire{index - 1}", 60)
                 self.wait_for_convergence(index)
