@@ -31,10 +31,12 @@ def check_copy_counts(model: Model) -> Iterator[Violation]:
     for audit in model.events["copy_audit"]:
         fault = model.find_unrepaired_fault(audit)
         # The audit of a drain leaves out a machine.
-        is_complete = audit.details["trigger"] != "drain"
+        shows_loss = fault and fault.end < audit.start and audit.details["trigger"] != "drain"
         for file_id, hashes in audit.details["copies"].items():
             expected_count = model.shares[file_id].copy_count - bool(fault)
-            if fault and is_complete and fault.end < audit.start and str(fault.node) not in hashes:
+            # An audit reads the damaged machine last, and stops once it has found enough copies.
+            has_read_all = _count_equal_copies(hashes.values()) < model.shares[file_id].copy_count
+            if fault and shows_loss and has_read_all and str(fault.node) not in hashes:
                 lost_pins.add((fault.start, file_id))
             ignored_node = fault.node if fault and (fault.start, file_id) not in lost_pins else None
             count = _count_equal_copies(value for node, value in hashes.items() if int(node) != ignored_node)

@@ -220,6 +220,12 @@ class DurabilityTests(CheckerTestCase):
         self.history.audit_copies({})
         self.assert_failed_checks("copy_counts")
 
+    def test_audit_that_skips_the_damaged_node_shows_no_loss(self) -> None:
+        self.history.destroy_disk(1)
+        self.history.audit_copies({"0": "a", "2": "a"})
+        self.history.audit_copies({"1": "a"})
+        self.assert_failed_checks("copy_counts")
+
     def test_copy_is_deleted_during_the_grace_period(self) -> None:
         for delay_s, expected in ((18, ["copy_counts"]), (19, [])):
             self.history = HistoryBuilder()
