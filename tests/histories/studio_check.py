@@ -209,11 +209,12 @@ class Checker:
         detail = snapshot["node"], ids - possible_ids, required_ids - ids
         self.check("F21 a mount shows exactly the readable files", required_ids <= ids <= possible_ids, *detail)
 
-    def is_recipient(self, node, request):
-        """`project:NAME` is taken to include the sharer."""
-        machine, rosters = self.machines[node], self.get_round(request["start"])["possible"]
+    def is_recipient(self, node, request, time):
+        """`project:NAME` means the present members, so it includes each roster from the send until `time`."""
+        machine, first_index = self.machines[node], self.get_round(request["start"])["index"]
         addresses = {machine["member"], f"device:{node}", f"site:{machine['site']}"}
-        addresses |= {f"project:{name}" for name, members in rosters.items() if machine["member"] in members}
+        for record in self.records["round"][first_index : self.get_round(time)["index"] + 1]:
+            addresses |= {f"project:{name}" for name, names in record["possible"].items() if machine["member"] in names}
         return bool(addresses & set(request["parameters"]["recipients"]))
 
     def check_subscriptions(self):
@@ -222,7 +223,7 @@ class Checker:
         for record in self.records["snapshot"]:
             node, time, member = record["node"], record["t"], self.get_member(record["node"])
             possible, required = defaultdict(list), defaultdict(list)
-            for request in [it for it in sends if it["start"] < time and self.is_recipient(node, it)]:
+            for request in [it for it in sends if it["start"] < time and self.is_recipient(node, it, time)]:
                 file = request["file"]
                 source = self.file_sources[file] if file else self.sources[request["source"]]
                 if request["error"] in (None, *INDEFINITE_ERRORS):
