@@ -119,6 +119,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [A simulated year](simulated-year.md)
 - [The simulators' oracles could not see some bugs](simulator-exemptions.md)
 - [Fault testing of real daemons](fault-testing.md)
+- [The final check](final-check.md)
 - [The fault test's checker could not see some bugs](fault-test-exemptions.md)
 - [The stages of CI](ci-stages.md)
 - [Faults and their tests at `8964bde`](test-coverage.md)
