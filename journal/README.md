@@ -142,7 +142,6 @@ Designs that are not in the product. Each applies to the code of its time, and i
 | [piece-path-switches](piece-path-switches.patch) | The piece path's options as environment variables | [piece-path](piece-path.md) |
 | [playback-flight-limit](playback-flight-limit.patch) | A separate limit on the pieces in flight beside a player | [playback](playback.md) |
 | [playback-next-pieces](playback-next-pieces.patch) | A player that claims pieces beyond its window | [playback](playback.md) |
-| [preserved-share-of-a-discard](preserved-share-of-a-discard.patch) | A correction of the fault simulator's check of discards | [second-reading-of-tests](second-reading-of-tests.md#seed-9437) |
 | [save-nearby-crowd-sim](save-nearby-crowd-sim.patch) | A near replica and a later copy in the crowd simulator | [save-nearby](save-nearby.md) |
 | [site-link-budget-short-queues](site-link-budget-short-queues.patch) | Two further attempts for a full site link | [site-link-budget](site-link-budget.md) |
 | [unreachable-devices](unreachable-devices.patch) | Variants of the roles beside devices that accept no connection | [unreachable-devices](unreachable-devices.md) |

@@ -174,7 +174,7 @@ and the check that followed forgot it. The start now forgets first. With that li
 
 The new check of discards was wrong. An admin discards a file of a removed member, which then retracts it. That compacts the `Share`, and a holder publishes it again inside a `Preserve`. When an admin rejects the retraction, the discard
 applies again, and the product rightly lists the file as retracted. The oracle looked for the `Share` among the log's own entries, found none, and expected a live file.
-[The patch](preserved-share-of-a-discard.patch) takes it from `list_file_entries`, which includes preserved ones. It changes no random draw.
+It now takes it from `list_file_entries`, which includes preserved ones. That changes no random draw, and a second reader found it as strict. The other 9,999 seeds had passed, and all 10,000 ran again.
 
 ## The fault test's power loss during sealing
 

@@ -40,8 +40,8 @@ fn has_undisputed_author(log: &Log, entry: &VerifiedEntry) -> bool {
 
 /// Applies the rules of `docs/formats/entries.md`.
 pub(super) fn derive_discard_status(log: &Log, file_id: FileId) -> DiscardStatus {
-    let shares =
-        log.iter_entries().filter(|entry| entry.kind() == EntryKind::Share && entry.file_id() == Some(file_id));
+    // Unlike `iter_entries`, this includes a `Share` that exists only inside a `Preserve`.
+    let shares = log.list_file_entries(file_id).into_iter().filter(|entry| entry.kind() == EntryKind::Share);
     let statuses = BTreeSet::from_iter(shares.map(|share| {
         let statuses = log.iter_entries().filter_map(|entry| evaluate_discard(log, entry, share.id()));
         statuses.max().unwrap_or(DiscardStatus::Absent)
