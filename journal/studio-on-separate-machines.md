@@ -74,9 +74,21 @@ Every output that appeared matched its source. Seed 1002 has no result for eithe
 - **The last piece came about 0.02 later than with `8964bde` in both pairs, and the daemon used 7 to 27% more processor time.** Two pairs cannot tell that from noise, and the cause is not known.
 - **The last machines lost processor time to other tenants:** 28% for the one at 1.19, 32% for the one at 1.24, and a third for the one that had 93% when the sampling ended at 1.35. No machine with under 10% was later than 1.13.
 
+### At `25572c7f`
+
+The same studio on new machines, which lost at most 7% of their processor time, with a new group for each seed. `8964bde` did not run beside it. All 39 outputs matched their sources.
+
+| p50 / last over 80 s | Seed 1001 | Seed 1002 | Seed 1003 |
+|---|---|---|---|
+| Output, 2,000 MB/s | 1.12 / 1.14 | 1.11 / 1.12 | 1.10 / 1.12 |
+| Output, 500 MB/s | 1.14 / 1.17 | 1.11 / 1.14 | 1.09 / 1.13 |
+| Output, 250 MB/s | 1.12 / 1.14 | 1.11 / 1.12 | 1.10 / 1.13 |
+| The median fetcher's CPU s/GB; peak RSS, MB | 4.4; 119 | 4.2; 115 | 4.2; 113 |
+
+The disk makes no difference, and each output appeared within 0.3 s of its last piece. **The network stands in the way of 1.06:** downlinks are 89 to 91% busy, and the sharer's segment retransmits 10 to 11% of what it sends,
+while no other retransmits anything. The sharer has to send one copy at its full rate, so a flow's recovery from a drop delays everybody. Where those packets are dropped was not traced. Pacing the sharer just below its measured rate is untried here.
+
 ## What to do next
 
 1. Find why the sharer overruns its uplink, and measure plain TCP beside it.
 2. Profile a member on an idle machine at 1 Gbit/s, against `8964bde`.
-3. Choose replicas by rate and idleness.
-4. Repeat the studio with narrower segments, and with at least 400 fetchers.
