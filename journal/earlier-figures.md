@@ -24,6 +24,43 @@ after 3.0 to 4.0 s instead of 0.8 to 1.1 s. The slowest returning node needs 1.8
 | Idle: share of a core | 0.5% | 0.19%, 0.22%, 0.17% | 0.23%, 0.18%, 0.17% |
 | Idle: sent by the median node, kB/s | | 0.36, 0.35, 0.35 | 0.35, 0.35, 0.35 |
 
+## A studio's network
+
+`python3 -m bench.studio.run BINARY CASE --seed SEED` at `7511c10`: real daemons on scaled links, for seeds 2001 to 2003, with the five [cases](../bench/README.md#named-cases) on separate cores of one
+32-core host. The third run lost much processor time to other tenants, and is the worst in most rows. The files are small, so [learning](../docs/protocol.md#roles) is a large part of each run.
+
+| Case | p50 | Last | Target for the last |
+|---|---|---|---|
+| `fast-10x`: the fast tenth | 1.28 (1.26–3.00) | **1.59** (1.40–3.13) | 1.25 |
+| The others | 1.06 (1.06–1.07) | 1.09 (1.09–1.09) | |
+| `narrow`: a cut of priority 10 on a full site link | 1.23 (1.18–1.36) | 1.23 (1.19–1.36) | 1.30 |
+| `limit-lan`: beside machines with a rate limit | 1.20 (1.16–1.21) | 1.20 (1.17–1.25) | 1.25 |
+| `flat-sites`, the control | 1.16 (1.13–1.27) | 1.17 (1.13–1.32) | |
+
+Those runs predate the [choice of replicas by cost](../docs/performance.md#saving-repair-and-balancing). In one `limit-lan` run the cut was **not `saved`** within 160 s, and in two `fast-10x` runs that took 11 times its bound.
+At `b2dee46c`, the last machine of the cell in `wifi --size-mb 44` has 1.31 (1.30–1.32).
+
+With the [repaired zones](zone-repair.md#results), the same seeds and four cases side by side, the target of each row is 1.30:
+
+| Case | Last |
+|---|---|
+| `switches --node-mbit-s 16`: six oversubscribed uplinks, the first transfer | 1.25 (1.24–1.26) |
+| `desks --node-mbit-s 14 --size-mb 48`, the desks | **1.33** (1.32–1.43) |
+| `desks-nested`, the same | **1.37** (1.36–2.25) |
+
+Where half of each site accepts no connection, the last of 30 fetchers needs 1.24 (1.16–1.24) times its bound, against a target of 1.25. Where the sharer accepts none, it needs 1.22 (1.13–**1.50**), against 1.30. The worst run lacked processor time.
+These are `python3 -m bench.studio.run BINARY firewalls` at `af788d9a` with seeds 5001 to 5003, and `sharer-unreachable` with [held duplicates](source-flight-limit.md#results-of-both) and seeds 6001 to 6003. [The journal](unreachable-devices.md#the-limit-and-reaching-it) has the limits.
+
+[The figures of `25572c7f`](../docs/performance.md#a-studios-network) replaced these. They have other seeds and hosts, so small differences prove nothing. Four medians are worse than above:
+the last of `switches` (1.29 against 1.25), of `desks` (1.35 against 1.33) and of `desks-nested` (1.42 against 1.37), and p50 of the fast class in `fast-10x` (1.39 against 1.28). Their causes were not traced.
+
+`fast-2.5x` first ran on 4 cores, which were 90 to 98% busy, so it was repeated on 10 with the same seeds, both builds side by side. The saturated runs show what a shortage of processor time costs:
+
+| Last machine on 4 cores | `8964bde` | `25572c7f` |
+|---|---|---|
+| Fast | 2.57 (2.54–2.69) | 1.59 (1.38–2.30) |
+| The others | 1.10 (1.10–1.12) | 1.16 (1.16–1.26) |
+
 ## Crowds up to 0.2.0-dev
 
 ### A crowd on gigabit links
