@@ -69,6 +69,19 @@ the first. `mixed_builds` had only `06accbc` and `3583b36`; seven of its tests n
 | The Btrfs test timed out at a load of 80 | Not starvation, but [a bug](bugs/volumes/fetch-under-snapshot-evicts-twice.md) that needs a slow set-up | Fixed in the ledger |
 | None yet | The browser tests took an ephemeral port and released it, and now run beside other tests | They reserve ports as the end-to-end tests do |
 
+A single passing run had twice hidden a test that fails in a few percent of runs. So the scenarios ran over 20 times in a row, and the end-to-end tests over 10 times, on busy and on idle cores:
+
+| Failure | Cause | Change |
+|---|---|---|
+| A clone was not reported within 90 s | [The product](replica-writes.md#clones) | A link has a minimum age |
+| A fetch from `8964bde` stayed on Wi-Fi | Probably [the product](addresses.md#moving-a-link) | A link closes at the second check |
+| The set-up of `projects/acceptance_gives_no_key_to_a_member_added_meanwhile` | A share that was still being sealed gave the new member its key, as it should | It waits for every share |
+| `dead_holder_is_reported_by_an_admin_…` | Two holders stop together, and the test assumed which becomes overdue first | The uncounted holders must match the count, and then include the dead one |
+| `rollback_to_a_retracted_or_private_state_is_held` | A watch seals four items at once, so the marker of `assert_shared_names` can be listed first | An unexpected name still fails at once. A missing one is awaited |
+| The two tests of the descriptor limit, at a load average of 325 | They ran into their timeouts. That was not traced | None |
+
+An independent review found each changed test as strict as before. It also found that a marker, before and after, can miss an unexpected share that is still being sealed.
+
 Loop devices need no lock: `losetup --find` retries, and the kernel adds devices on demand.
 
 ## What remains

@@ -58,6 +58,10 @@ The two topologies ran at once, on six cores of their own, while the other cores
 A half-upgraded group does no worse by the median of three. One flat run was 0.6 s slower than the slowest of `8964bde`. An earlier series measured the host, at a load average of 250, and ran out of time:
 flat, `8964bde` took 25.5 and 32.3 s, and the mixed groups 17.0 to 28.8 s; with switches, 35.4 and 37.5 s against 25.6 to 35.5 s.
 
+## Installation
+
+At `d974f495`, which has the product of `25572c7f`, `demo` exited 0 from `cargo run --release` in a fresh clone, from the installed Debian package, and after `cargo install --locked --git` with a `file://` URL.
+
 ## Violations
 
 | | Check | What happened | Cause |
@@ -88,7 +92,7 @@ The review of changed checkers found one gap: the simulator's new check of disca
 ## Not covered
 
 - Scale and speed: B1 and B8 to B10. The largest group had 31 machines, and the largest file 300 MB. The fault test ran for 4 to 13 minutes for each scenario, and not with 36 daemons.
-- The keychain (M26), the web page, manifests, `doctor`'s advice, metrics, site limits under load, and installation. Only their own tests cover them.
+- The keychain (M26), the web page, manifests, `doctor`'s advice, metrics, and site limits under load. Only their own tests cover them.
 - Forged entries (B13), which the simulator and the scenarios cover, and secrecy on the wire: no packet was inspected.
 - Wrong zones, links with delay or loss, more than two switches, and gateways or mounts in a mixed group.
 - Upgrades in steps through several releases, and rolling upgrades from any release but `8964bde`.

@@ -32,8 +32,14 @@ fn dead_holder_is_reported_by_an_admin_and_replaced_by_a_holder_that_rarely_runs
     drop(holder);
     laptop.stop_daemon();
 
+    // Both holders have stopped together, so either can be the first to become overdue.
+    let list_uncounted_members = |status: &Value| {
+        let holders = status["unreachable_holders"].as_array().unwrap().iter();
+        Vec::from_iter(holders.filter(|holder| holder["is_counted"] == false).map(|holder| holder["member"].clone()))
+    };
     let status = admin.wait_for_json(&["status", &file_id], |status| count_copies(status) < 2);
-    assert!(collect_field(&status["unreachable_holders"], "member").contains(&"holder"), "{status}");
+    assert_eq!(list_uncounted_members(&status).len() as u64, 2 - count_copies(&status), "{status}");
+    admin.wait_for_json(&["status", &file_id], |status| list_uncounted_members(status).contains(&json!("holder")));
     assert!(admin.run_text(&["status", &file_id]).contains("no longer counted"));
     assert_eq!(collect_field(&admin.run_json(&["at-risk"])["files"], "name"), ["cut.mov"]);
     wait_until(|| {

@@ -315,15 +315,22 @@ fn write_export(workspace: &Workspace, name: &str, content: &str, milliseconds: 
 }
 
 /// Exports a marker that sorts last, and waits for its share, so that the watch has handled every earlier change. Then
-/// asserts that the other shares have the `expected` names.
+/// asserts that the other shares have the `expected` names. Some of those may still be sealed beside the marker.
 #[track_caller]
 fn assert_shared_names(workspace: &Workspace, node: &Node, expected: &[&str]) {
     let marker = format!("~{}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos());
     write_export(workspace, &marker, "marker", 0);
     let reply = node.wait_for_json(&["list"], |reply| collect_field(&reply["files"], "name").contains(&&*marker));
-    let mut names = collect_field(&reply["files"], "name");
-    names.retain(|name| !name.starts_with('~'));
-    assert_eq!(names, expected);
+    let list_names = |reply: &Value| {
+        let names = collect_field(&reply["files"], "name").into_iter();
+        Vec::from_iter(names.filter(|name| !name.starts_with('~')).map(str::to_owned))
+    };
+    let (names, mut missing_names) = (list_names(&reply), expected.to_vec());
+    for name in &names {
+        let index = missing_names.iter().position(|missing_name| missing_name == name);
+        missing_names.remove(index.unwrap_or_else(|| panic!("the names are {names:?}, expected {expected:?}")));
+    }
+    node.wait_for_json(&["list"], |reply| list_names(reply) == expected);
 }
 
 #[track_caller]
